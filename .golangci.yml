@@ -68,6 +68,7 @@ linters:
             - "!${config-path}/internal/simulator/**"
             - "!${config-path}/internal/testsupport/seccomptest/**"
             - "!${config-path}/internal/testsupport/s3test/**"
+            - "!${config-path}/internal/testsupport/feedtest/**"
             - "!${config-path}/internal/testsupport/pgtest/**"
             - "!${config-path}/packlogtest/**"
             - "!${config-path}/internal/execution/replay/replaytest/**"
@@ -77,6 +78,7 @@ linters:
             - pkg: github.com/palomar-seats/packlog/internal/execution/replay/replaytest
             - pkg: github.com/palomar-seats/packlog/internal/testsupport/require
             - pkg: github.com/palomar-seats/packlog/internal/testsupport/s3test
+            - pkg: github.com/palomar-seats/packlog/internal/testsupport/feedtest
             - pkg: github.com/palomar-seats/packlog/internal/testsupport/pgtest
             - pkg: github.com/palomar-seats/packlog/internal/testsupport/seccomptest
             - pkg: github.com/palomar-seats/packlog/internal/simulator

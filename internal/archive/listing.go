@@ -1,5 +1,3 @@
-// Package archive is the reader of archived logs, for the change feed and for the commands. It takes the objects of any
-// number of stores, which may overlap, and serves each op from any intact copy. Package storage writes them.
 package archive
 
 import (

@@ -287,7 +287,7 @@ func (o *archiveOperator) checkExtent() {
 
 // checkChanges reads ops from node. Only a damaged disk excuses a failure, since its log may hold the last of them.
 func (o *archiveOperator) checkChanges(node *replicaNode, ops catalog.OpRange) {
-	historyCount := max(len(node.feed.GetLineage()), 1)
+	historyCount := max(len(node.feed.Archive.GetLineage()), 1)
 	cursor, err := node.feed.OpenCursor(fmt.Sprintf(changestream.FromLineageFormat, historyCount, ops.FirstOp), "")
 	requireNoError(err, "open a cursor")
 	defer cursor.Close()

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/archive"
 	"github.com/palomar-seats/packlog/internal/execution/changefeed"
 	"github.com/palomar-seats/packlog/internal/execution/executor"
 	"github.com/palomar-seats/packlog/internal/execution/replay"
@@ -28,22 +29,25 @@ func (n *replicaNode) openFeed(stateExecutor *executor.Executor) (err error) {
 		firstOp, lastOp = n.core.GetCommittedRange()
 		return firstOp, lastOp, nil
 	}
-	n.feed, err = changefeed.Open(changefeed.Options{
-		Source:         source,
-		FileSystem:     n.disk.MemoryFileSystem,
-		RetentionBytes: n.parameters.storage.RetentionBytes,
-		Executor:       stateExecutor,
-		Logger:         n.newLogger(),
-		Archives:       n.getArchives(),
+	options := archive.Options{
+		Source:     source,
+		FileSystem: n.disk.MemoryFileSystem,
+		Executor:   stateExecutor,
+		Logger:     n.newLogger(),
+		Archives:   n.getArchives(),
 		OpenStore: func(url string) objectstore.Store {
 			return objectstore.NewDirectory(n.parameters.openStore(n, url))
 		},
 		KeepsDataInLog:    n.parameters.replica.Protocol.KeepsDataInLog,
 		ArchiveRetention:  n.parameters.archiveRetention,
 		RequestCheckpoint: func() { n.core.RequestCheckpoint() },
-		PageSize:          feedPageSize,
-		NewState:          func() (*replay.State, error) { return n.newState(), nil },
 		GetTime:           func() time.Time { return time.Unix(1, int64(n.now)) },
+	}
+	n.feed, err = changefeed.Open(changefeed.Options{
+		Options:        options,
+		RetentionBytes: n.parameters.storage.RetentionBytes,
+		PageSize:       feedPageSize,
+		NewState:       func() (*replay.State, error) { return n.newState(), nil },
 		MeasureAvailableBytes: func() int64 {
 			if n.isInjecting && n.drawChance(memoryShortageProbability) {
 				return 0
@@ -69,7 +73,7 @@ func (n *replicaNode) maintainFeed() {
 	n.post(n.drawDelay(meanFeedMaintenanceInterval), n.maintainFeed)
 	n.feed.Maintain()
 	n.feed.MaintainArchive()
-	edit, _ := n.feed.FindDueEdit() // The next maintenance repeats a failed call or a lost proposal.
+	edit, _ := n.feed.Archive.FindDueEdit() // The next maintenance repeats a failed call or a lost proposal.
 	if hasCrashed := n.stopIfCrashed(); !hasCrashed && edit != nil {
 		n.proposeEdit(edit, nil)
 	}

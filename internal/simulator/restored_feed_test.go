@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/palomar-seats/packlog/internal/archive"
 	"github.com/palomar-seats/packlog/internal/archive/backup"
 	"github.com/palomar-seats/packlog/internal/execution/changefeed"
 	"github.com/palomar-seats/packlog/internal/execution/replay"
@@ -77,11 +78,11 @@ func (o *archiveOperator) checkEarlierEvents(feed *changefeed.Feed, lastOp uint6
 
 // openRestoredFeed returns the feed of a replica that has committed and archived one op after state.
 func (o *archiveOperator) openRestoredFeed(
-	state *replay.State, historyID wire.HistoryID, archive vfs.FileSystem,
+	state *replay.State, historyID wire.HistoryID, volume vfs.FileSystem,
 ) *changefeed.Feed {
 	disk := o.newFileSystem()
 	restored, err := storage.Open(disk, storage.Identity{ClusterID: clusterID},
-		storage.Options{Secret: 1, SegmentSize: 4096, Archives: storetest.NewStores(archive), KeepsUnarchivedOps: true})
+		storage.Options{Secret: 1, SegmentSize: 4096, Archives: storetest.NewStores(volume), KeepsUnarchivedOps: true})
 	requireNoError(err, "open the restored directory")
 	_, err = backup.WriteCheckpoint(context.Background(), restored, state, state.Head)
 	header := replay.NewRestoreHeader(state.Head, false)
@@ -94,8 +95,10 @@ func (o *archiveOperator) openRestoredFeed(
 	source := &replay.Source{ClusterID: clusterID, Storage: restored}
 	source.GetCommittedRange = func() (uint64, uint64, error) { return prepare.Op, prepare.Op, nil }
 	feed, err := changefeed.Open(changefeed.Options{
-		Source: source, FileSystem: disk, Executor: state.Executor, Archives: storetest.NewStores(archive),
-		Logger:                slog.New(slog.DiscardHandler),
+		Options: archive.Options{
+			Source: source, FileSystem: disk, Executor: state.Executor, Archives: storetest.NewStores(volume),
+			Logger: slog.New(slog.DiscardHandler),
+		},
 		NewState:              func() (*replay.State, error) { return o.newState(), nil },
 		MeasureAvailableBytes: func() int64 { return math.MaxInt64 },
 	})

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/palomar-seats/packlog/internal/archive"
 	"github.com/palomar-seats/packlog/internal/storage"
 )
 
@@ -19,9 +20,10 @@ const (
 
 // baseRetention keeps earlier checkpoints, from which the retained log can be replayed.
 type baseRetention struct {
-	storage *storage.Storage
-	budget  *diskBudget
-	archive *feedArchive
+	storage    *storage.Storage
+	budget     *diskBudget
+	archive    *archive.Manager
+	HasArchive bool
 	// reservedBytes is the disk space that they take or have taken from the log.
 	reservedBytes atomic.Int64
 
@@ -73,13 +75,13 @@ func (b *baseRetention) retainLatestIfDue() error {
 	baseCount := min(max(b.budget.getShareBytes()/max(storedSize, 1), minBaseCount), maxBaseCount)
 	distanceBytes := log.GetBytesFrom(previousOp + 1)
 	// Such a log may be recycled up to latest before the next checkpoint is committed, and the archive may then fail.
-	mayBecomeRequired := log.KeepsUnarchivedOps() && b.archive.options.hasArchive() || b.isRequired(latest)
+	mayBecomeRequired := log.KeepsUnarchivedOps() && b.HasArchive || b.isRequired(latest)
 	if !mayBecomeRequired && previousOp+1 >= log.GetOldestOp() && distanceBytes < b.getMinLogBytes()/baseCount {
 		return nil
 	}
 	if len(retained) >= 2*maxBaseCount && previousOp != latest.Head.Op {
 		redundant := selectRedundantBase(retained, latest)
-		if slices.Contains(b.archive.findUnarchivedBases(), redundant) {
+		if slices.Contains(b.archive.FindUnarchivedBases(), redundant) {
 			return nil
 		}
 		if err := b.storage.Checkpoints.Release(redundant); err != nil {
@@ -95,7 +97,7 @@ func (b *baseRetention) releaseExcess() (err error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	checkpoints, oldestOp := b.storage.Checkpoints, b.storage.Log.GetOldestRefillableOp()
-	unarchived := b.archive.findUnarchivedBases()
+	unarchived := b.archive.FindUnarchivedBases()
 	for _, manifest := range checkpoints.GetRetained() {
 		if manifest.Head.Op+1 < oldestOp && !slices.Contains(unarchived, manifest) {
 			err = errors.Join(err, checkpoints.Release(manifest))

@@ -7,9 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/palomar-seats/packlog/internal/execution/replay"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
@@ -17,33 +15,33 @@ import (
 func TestLogThatKeepsUnarchivedOpsKeepsItsOldestBase(t *testing.T) {
 	f := newFixture(t, 1, 2<<20)
 	for f.Source.Storage.Log.GetOldestOp() == 1 {
-		f.commitCheckpoints(1)
+		f.CommitCheckpoints(1)
 	}
 	oldestOp := f.feed.GetOldestOp()
-	f.retentionBytes = 4 << 10
-	f.reopenKeepingUnarchivedOps()
-	f.commitCheckpoints(5)
-	f.requireStream(oldestOp)
+	f.RetentionBytes = 4 << 10
+	f.ReopenKeepingUnarchivedOps()
+	f.CommitCheckpoints(5)
+	f.RequireStream(oldestOp)
 }
 
 func TestLostLogFileReleasesNoBaseBeforeItsRefill(t *testing.T) {
 	for lostIndex := range 3 {
 		f := newFixture(t, 1, 2<<20)
-		f.commitCheckpoints(1)
+		f.CommitCheckpoints(1)
 		require.NoError(t, f.Source.Storage.Log.Reset(f.State.Head))
-		f.reopenKeepingUnarchivedOps()
+		f.ReopenKeepingUnarchivedOps()
 		firstOp := f.State.Head.Op + 1
-		f.commitCheckpoints(20)
+		f.CommitCheckpoints(20)
 		lostName := f.findLogFileName(f.Prepares[firstOp+uint64(50*lostIndex)])
 		require.NoError(t, errors.Join(f.Source.Storage.Close(), f.FileSystem.Remove(lostName)))
-		f.reopenKeepingUnarchivedOps()
+		f.ReopenKeepingUnarchivedOps()
 		f.feed.Maintain()
-		f.commitCheckpoints(2)
+		f.CommitCheckpoints(2)
 		log := f.Source.Storage.Log
 		for require.NoError(t, log.RepairRecords(f.Prepares)); log.GetRefillOp() > 0; {
 			require.NoError(t, log.RepairRecords(f.Prepares[log.GetRefillOp()-1:]))
 		}
-		f.requireStream(firstOp)
+		f.RequireStream(firstOp)
 	}
 }
 
@@ -58,10 +56,10 @@ func (f *fixture) findLogFileName(prepare *wire.Prepare) string {
 func TestLogBeyondItsRetentionGetsRecentBases(t *testing.T) {
 	f := newFixture(t, 1, 1<<30)
 	for range 2*maxBaseCount + 1 {
-		f.commitCheckpoints(1)
+		f.CommitCheckpoints(1)
 		require.NoError(t, f.Source.Storage.Checkpoints.RetainLatest())
 	}
-	f.commitCheckpoints(1)
+	f.CommitCheckpoints(1)
 	f.feed.budget.totalBytes.Store(1) // Makes the next base due.
 	require.NoError(t, f.feed.bases.retainLatestIfDue())
 	checkpoints := f.Source.Storage.Checkpoints
@@ -73,40 +71,28 @@ func TestLogBeyondItsRetentionGetsRecentBases(t *testing.T) {
 
 func TestCheckpointIsRefusedIfTheOnlyBaseCannotBeRetained(t *testing.T) {
 	f := newFixture(t, 1, 2<<20)
-	f.commitCheckpoints(1)
+	f.CommitCheckpoints(1)
 	require.NoError(t, f.Source.Storage.Log.Reset(f.State.Head)) // As after a restore.
-	f.reopenKeepingUnarchivedOps()
-	f.commitPrepares(10)
+	f.ReopenKeepingUnarchivedOps()
+	f.CommitPrepares(10)
 	f.FileSystem.SetCapacity(1)
 	if err := f.feed.FlushChanges(); !errors.Is(err, vfs.ErrNoSpace) {
 		t.Fatalf("the error is %v, expected %v", err, vfs.ErrNoSpace)
 	}
 	f.FileSystem.SetCapacity(0)
-	f.commitCheckpoints(2)
-	f.requireStream(11)
+	f.CommitCheckpoints(2)
+	f.RequireStream(11)
 }
 
 func TestConsumerUsesNoRetentionOfALogThatKeepsEveryOp(t *testing.T) {
 	f := newFixture(t, 1, 4<<10)
-	f.reopenKeepingUnarchivedOps()
-	f.commitCheckpoints(1)
+	f.ReopenKeepingUnarchivedOps()
+	f.CommitCheckpoints(1)
 	require.NoError(t, f.feed.ReportConsumer("", "billing", 1))
-	f.commitCheckpoints(5)
-	f.reopenKeepingUnarchivedOps()
+	f.CommitCheckpoints(5)
+	f.ReopenKeepingUnarchivedOps()
 	if consumer := f.feed.GetStatus().Consumers[0]; consumer.RetentionUsedPercent != 0 || consumer.LagOpCount == 0 {
 		t.Errorf("the status is %+v, expected a lag and RetentionUsedPercent 0", consumer)
 	}
-	f.requireStream(1)
-}
-
-func (f *fixture) reopenKeepingUnarchivedOps() {
-	require.NoError(f.t, f.Source.Storage.Close())
-	var err error
-	f.Source.Storage, err = storage.Open(f.FileSystem, replay.GetIdentity(f.Cluster, 0),
-		storage.Options{SegmentSize: 8 << 10, KeepsUnarchivedOps: true})
-	require.NoError(f.t, err)
-	f.Source.GetCommittedRange = func() (uint64, uint64, error) {
-		return f.Source.Storage.Log.GetOldestOp(), f.Source.Storage.Log.GetHead().Op, nil
-	}
-	f.openFeed()
+	f.RequireStream(1)
 }

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/palomar-seats/packlog/internal/archive"
 	"github.com/palomar-seats/packlog/internal/execution/executor"
 	"github.com/palomar-seats/packlog/internal/execution/replay/replaytest"
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
@@ -55,7 +56,7 @@ func BenchmarkEncode(b *testing.B) {
 // BenchmarkHandOver is the work of the apply thread and the event loop.
 func BenchmarkHandOver(b *testing.B) {
 	state := replaytest.NewReplica(b, 1, storage.Options{RetentionBytes: 1 << 30}).State
-	options := Options{Executor: state.Executor, Logger: slog.New(slog.DiscardHandler)}
+	options := Options{Options: archive.Options{Executor: state.Executor, Logger: slog.New(slog.DiscardHandler)}}
 	options.applyDefaults()
 	recorder := newRecorder(&options, 1)
 	var header wire.PrepareHeader

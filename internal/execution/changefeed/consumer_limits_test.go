@@ -16,7 +16,7 @@ func TestConsumerLimitsOfCredentialsSurviveARestart(t *testing.T) {
 			require.NoError(t, f.feed.ReportConsumer(credentialName, fmt.Sprint(credentialName, "-", index), 1))
 		}
 		require.NoError(t, f.feed.consumers.store())
-		f.restartAfterPowerLoss()
+		f.RestartAfterPowerLoss()
 		require.ErrorIs(t, f.feed.ReportConsumer(credentialName, "extra", 1), ErrBusy, "per credential")
 	}
 	const reserveCount = changestream.MaxTotalConsumerCount - changestream.SharedConsumerCount
@@ -32,7 +32,7 @@ func TestConsumerLimitsOfCredentialsSurviveARestart(t *testing.T) {
 
 func TestTwoCredentialsLeaveAStreamForEachOfManyOthers(t *testing.T) {
 	f := newFixture(t, 1, 1<<30)
-	f.commitPrepares(5)
+	f.CommitPrepares(5)
 	openCursor := func(credentialName string) error {
 		cursor, err := f.feed.OpenCursor("1", credentialName)
 		if err == nil {

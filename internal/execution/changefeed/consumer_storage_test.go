@@ -8,7 +8,7 @@ import (
 
 func TestOffsetOfAShortLivedConsumerSurvivesACrash(t *testing.T) {
 	f := newFixture(t, 1, 1<<30)
-	f.commitPrepares(10)
+	f.CommitPrepares(10)
 	for _, nextOp := range []uint64{1, 11} {
 		require.NoError(t, f.feed.ReportConsumer("", "billing", nextOp))
 		f.feed.Maintain()

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/platform/lasterror"
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
@@ -37,7 +38,7 @@ type consumerRecord struct {
 // It serves only monitoring, and keeps no change from being recycled.
 type consumerTable struct {
 	options   *Options
-	lastError sharedError
+	lastError lasterror.Value
 	// fileMutex serializes the writes of the file.
 	fileMutex sync.Mutex
 
@@ -168,7 +169,7 @@ func (t *consumerTable) store() error {
 		t.isDirty = true
 		t.mutex.Unlock()
 	}
-	return t.lastError.set(err)
+	return t.lastError.Set(err)
 }
 
 // resolveTimestamps looks up the calendar time of each consumer's next op, while that is easy to read.

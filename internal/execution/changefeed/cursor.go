@@ -119,7 +119,7 @@ func (c *Cursor) Read() (blocks []byte, mustWait bool, err error) {
 		return nil, false, nil
 	}
 	if errors.Is(err, storage.ErrNotRetained) {
-		err = c.feed.explainAbsence(c.nextOp, err)
+		err = c.feed.Archive.ExplainAbsence(c.nextOp, err)
 	}
 	return blocks, mustWait, err
 }
@@ -177,7 +177,7 @@ func (c *Cursor) ensureReplay() (err error) {
 
 // checkHistoryIsKnown fails if the consumer would attribute nextOp to another history than its own.
 func (c *Cursor) checkHistoryIsKnown() error {
-	lineage := c.feed.GetLineage()
+	lineage := c.feed.Archive.GetLineage()
 	switch restoreOp := lineage[min(max(c.knownHistoryCount, 0), len(lineage)):].GetLastRestoreOp(); {
 	case c.nextOp > restoreOp:
 		return nil

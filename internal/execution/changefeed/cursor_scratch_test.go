@@ -9,7 +9,7 @@ import (
 // A packlog.ChangeRecorder may return scratch memory of its store, which the end of a replay unmaps.
 func TestCursorKeepsNoRecordsOfAClosedReplay(t *testing.T) {
 	f := newFixture(t, 1, 1<<30)
-	f.commitPrepares(20)
+	f.CommitPrepares(20)
 	cursor, err := f.feed.OpenCursor("1", "")
 	require.NoError(t, err)
 	defer cursor.Close()

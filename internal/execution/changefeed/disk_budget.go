@@ -26,7 +26,7 @@ func (b *diskBudget) getShareBytes() int64 { return b.totalBytes.Load() / retent
 // files claim their whole share, so that the log frees space for them.
 func (f *Feed) shareRetention() {
 	fileBytes := f.files.getTotalSize()
-	if errors.Is(f.writer.lastError.get(), vfs.ErrNoSpace) {
+	if errors.Is(f.writer.lastError.Get(), vfs.ErrNoSpace) {
 		fileBytes = max(fileBytes, f.budget.getShareBytes())
 	}
 	f.options.Source.Storage.Log.SetRetentionBytes(f.options.RetentionBytes - fileBytes - f.bases.reservedBytes.Load())

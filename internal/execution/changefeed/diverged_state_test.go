@@ -14,17 +14,17 @@ func TestDiscardedChangesAreNotServedAfterTheLimitRises(t *testing.T) {
 		for _, isRollback := range []bool{false, true} {
 			t.Run(fmt.Sprintf("pageSize=%d,isRollback=%t", pageSize, isRollback), func(t *testing.T) {
 				f := newFixture(t, 1, 1<<30)
-				f.commitPrepares(lastOp)
+				f.CommitPrepares(lastOp)
 				f.Restart()
-				f.openFeed()
+				f.OpenFeed()
 				f.feed.pages.pageSize = pageSize
 				f.feed.ProlongRecording()
 				for _, prepare := range f.Prepares[:agreedOp] {
-					f.applyPrepare(prepare)
+					f.ApplyPrepare(prepare)
 				}
 				f.feed.LimitChanges(&f.Prepares[agreedOp-1].PrepareHeader, 0)
 				if pageSize == 1 { // This cache evicts the agreed ops, and some of the withheld ones.
-					f.flushChanges()
+					f.FlushChanges()
 				}
 				for _, prepare := range f.Prepares[agreedOp:] { // The diverged execution has no changes.
 					f.feed.PublishChanges(&prepare.PrepareHeader, &recordedPrepare{header: prepare.PrepareHeader})
@@ -36,14 +36,14 @@ func TestDiscardedChangesAreNotServedAfterTheLimitRises(t *testing.T) {
 				}
 				expectedOp := uint64(agreedOp + 1)
 				for ; isRollback && expectedOp <= lastOp; expectedOp++ {
-					f.applyPrepare(f.Prepares[expectedOp-1])
+					f.ApplyPrepare(f.Prepares[expectedOp-1])
 				}
 				f.feed.LimitChanges(&f.Prepares[lastOp-1].PrepareHeader, 0)
-				f.flushChanges()
+				f.FlushChanges()
 				if nextOp := f.feed.files.getNextOp(); nextOp != expectedOp {
 					t.Errorf("the files end before op %d, expected %d", nextOp, expectedOp)
 				}
-				f.requireStream(1)
+				f.RequireStream(1)
 			})
 		}
 	}
@@ -55,7 +55,7 @@ func TestCheckpointIsArchivedOnlyAfterAMajorityAgrees(t *testing.T) {
 	for expectedCount, agreedOp := range []uint64{checkpointOp - 1, checkpointOp} {
 		f.feed.LimitChanges(&f.Prepares[agreedOp-1].PrepareHeader, 0)
 		f.feed.MaintainArchive()
-		checkpoints, err := storage.ListArchivedCheckpoints(f.getStore())
+		checkpoints, err := storage.ListArchivedCheckpoints(f.GetStore())
 		require.NoError(t, err)
 		if len(checkpoints) != expectedCount {
 			t.Fatalf("agreedOp %d: the archive has %d checkpoints, expected %d", agreedOp, len(checkpoints),
@@ -74,12 +74,12 @@ func TestEmptyRangesOfADivergedExecutionSkipNoChange(t *testing.T) {
 				t.Errorf("isWithheld %t: a consumer skips to op %d, expected %d", isWithheld, endOp, agreedOp+1)
 			}
 		}
-		f.commitPrepares(lastOp)
+		f.CommitPrepares(lastOp)
 		f.Restart()
-		f.openFeed()
+		f.OpenFeed()
 		f.feed.ProlongRecording()
 		for _, prepare := range f.Prepares[:agreedOp] {
-			f.applyPrepare(prepare)
+			f.ApplyPrepare(prepare)
 		}
 		for _, prepare := range f.Prepares[agreedOp:] { // The diverged execution has no changes.
 			f.feed.PublishChanges(&prepare.PrepareHeader, &recordedPrepare{header: prepare.PrepareHeader})
@@ -88,12 +88,12 @@ func TestEmptyRangesOfADivergedExecutionSkipNoChange(t *testing.T) {
 			f.feed.LimitChanges(&f.Prepares[agreedOp-1].PrepareHeader, 0)
 			requireNoSkip()
 		} else {
-			f.flushChanges()
+			f.FlushChanges()
 			f.feed.InvalidateChanges()
 		}
 		f.feed.Close()
 		f.Restart()
-		f.openFeed()
+		f.OpenFeed()
 		requireNoSkip()
 	}
 }

@@ -139,13 +139,13 @@ func (f *Feed) getFirstWithheldOp() uint64 { return max(f.getLimitOp()+1, f.file
 // a file, or the one after a checkpoint. Such ops are still added after the latest checkpoint. It omits the
 // withheld ops, since a restart would keep their ranges.
 func (f *Feed) pruneEmptyRanges() []emptyRange {
-	local, withheldOp := f.getLocalCoverage(), f.getFirstWithheldOp()
+	local, withheldOp := f.Archive.GetLocalCoverage(), f.getFirstWithheldOp()
 	startOps := slices.Concat(f.pages.listFirstOps(), f.files.listFirstOps(), []uint64{withheldOp})
-	for _, base := range slices.Concat(local.bases, f.archive.getListing().bases) {
-		startOps = append(startOps, base.op+1)
+	for _, base := range slices.Concat(local.Bases, f.Archive.GetListedCoverage().Bases) {
+		startOps = append(startOps, base.Op+1)
 	}
 	slices.Sort(startOps)
-	needed := emptyRangeTable{ranges: f.emptyRanges.prune(startOps, local.bases[len(local.bases)-1].op)}
+	needed := emptyRangeTable{ranges: f.emptyRanges.prune(startOps, local.Bases[len(local.Bases)-1].Op)}
 	needed.removeFrom(withheldOp)
 	return needed.ranges
 }

@@ -45,16 +45,16 @@ func TestRecycledOffsetIsLostOnlyIfALaterChangeIsRecycled(t *testing.T) {
 			for phase, opCount := range []int{random.IntN(30), random.IntN(100)} {
 				f.HasOnlyLookups = phase == 1
 				for range opCount {
-					f.commitPrepares(1)
-					changeCounts = append(changeCounts, uint64(f.lastChanges.GetCount()))
+					f.CommitPrepares(1)
+					changeCounts = append(changeCounts, uint64(f.LastChanges.GetCount()))
 				}
 			}
-			f.writeCheckpoint()
-			f.now = f.now.Add(emptyRangeStoreInterval)
+			f.FlushAndCheckpoint()
+			f.Now = f.Now.Add(emptyRangeStoreInterval)
 			f.feed.RegisterConsumer()
 			f.feed.Maintain()
 			if random.IntN(2) == 0 {
-				f.restartAfterPowerLoss()
+				f.RestartAfterPowerLoss()
 			}
 			resumableCount += f.checkSkips(changeCounts)
 		}
@@ -69,10 +69,10 @@ func TestOpsWithoutChangesDoNotStopTheRecording(t *testing.T) {
 	f := newFixture(t, 1, 256<<10)
 	f.HasOnlyLookups = true
 	f.feed.RegisterConsumer()
-	f.commitPrepares(2000)
-	f.now = f.now.Add(time.Hour)
+	f.CommitPrepares(2000)
+	f.Now = f.Now.Add(time.Hour)
 	f.feed.Maintain()
-	f.commitPrepares(1)
+	f.CommitPrepares(1)
 	if endOp := f.feed.SkipEmptyOps(2, 0); endOp != 2002 {
 		t.Errorf("op 2 skips to %d, expected 2002", endOp)
 	}
@@ -81,13 +81,13 @@ func TestOpsWithoutChangesDoNotStopTheRecording(t *testing.T) {
 func TestRangeStartsAtAChangeBeforeTheRecording(t *testing.T) {
 	f := newFixture(t, 1, 256<<10)
 	f.HasOnlyLookups = true
-	f.commitPrepares(1)
-	changeCount := uint64(f.lastChanges.GetCount())
-	f.commitPrepares(4)
+	f.CommitPrepares(1)
+	changeCount := uint64(f.LastChanges.GetCount())
+	f.CommitPrepares(4)
 	f.feed.RegisterConsumer()
-	f.commitPrepares(5)
-	f.requireStream(1)
-	f.commitPrepares(5)
+	f.CommitPrepares(5)
+	f.RequireStream(1)
+	f.CommitPrepares(5)
 	after, before := f.feed.SkipEmptyOps(1, changeCount), f.feed.SkipEmptyOps(1, changeCount-1)
 	if after != 16 || before != 1 {
 		t.Errorf("op 1 skips to %d after its last change and to %d before, expected 16 and 1", after, before)
@@ -102,7 +102,7 @@ func TestCorruptEmptyRangesAreIgnored(t *testing.T) {
 	for replacement, expectedOp := range map[string]uint64{":5}": 5, ":9}": 1} {
 		changed := bytes.Replace(content, []byte(":5}"), []byte(replacement), 1)
 		require.NoError(t, storage.ReplaceFile(f.FileSystem, emptyRangeFileName, changed))
-		f.openFeed()
+		f.OpenFeed()
 		if endOp := f.feed.SkipEmptyOps(1, 0); endOp != expectedOp {
 			t.Errorf("with %s, op 1 skips to %d, expected %d", replacement, endOp, expectedOp)
 		}
@@ -113,15 +113,15 @@ func TestCorruptEmptyRangesAreIgnored(t *testing.T) {
 func TestRangeSurvivesAPowerLossJustAfterACheckpoint(t *testing.T) {
 	f := newFixture(t, 1, 256<<10)
 	f.HasOnlyLookups = true
-	f.commitPrepares(5)
+	f.CommitPrepares(5)
 	f.feed.RegisterConsumer()
-	f.commitPrepares(5)
+	f.CommitPrepares(5)
 	f.feed.Maintain()
-	f.requireStream(1)
-	f.commitPrepares(2000)
-	f.writeCheckpoint()
+	f.RequireStream(1)
+	f.CommitPrepares(2000)
+	f.FlushAndCheckpoint()
 	f.feed.Maintain()
-	f.restartAfterPowerLoss()
+	f.RestartAfterPowerLoss()
 	if endOp := f.feed.SkipEmptyOps(2, 0); endOp != 2011 {
 		t.Errorf("op 2 skips to %d, expected 2011", endOp)
 	}
@@ -131,12 +131,12 @@ func TestRangeSurvivesAPowerLossJustAfterACheckpoint(t *testing.T) {
 func TestRangeSurvivesAPowerLossJustAfterAReplay(t *testing.T) {
 	f := newFixture(t, 1, 256<<10)
 	f.HasOnlyLookups = true
-	f.commitPrepares(5)
+	f.CommitPrepares(5)
 	f.feed.RegisterConsumer()
-	f.commitPrepares(5)
-	f.writeCheckpoint()
-	f.requireStream(1)
-	f.restartAfterPowerLoss()
+	f.CommitPrepares(5)
+	f.FlushAndCheckpoint()
+	f.RequireStream(1)
+	f.RestartAfterPowerLoss()
 	if endOp := f.feed.SkipEmptyOps(2, 0); endOp != 11 {
 		t.Errorf("op 2 skips to %d, expected 11", endOp)
 	}

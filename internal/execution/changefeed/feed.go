@@ -11,20 +11,15 @@ package changefeed
 
 import (
 	"context"
-	"log/slog"
 	"os"
 	"sync"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/archive"
-	"github.com/palomar-seats/packlog/internal/execution/executor"
 	"github.com/palomar-seats/packlog/internal/execution/replay"
 	"github.com/palomar-seats/packlog/internal/platform/memorylimit"
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/storage/catalog"
-	"github.com/palomar-seats/packlog/internal/storage/objectstore"
-	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 const (
@@ -39,67 +34,28 @@ const (
 
 // Options configures a Feed.
 type Options struct {
-	Source *replay.Source
-	// FileSystem is the replica's data directory.
-	FileSystem vfs.FileSystem
+	archive.Options
 	// RetentionBytes is shared by the log, the recorded changes and the retained checkpoints.
 	RetentionBytes int64
-	// Executor is that of the replica.
-	Executor *executor.Executor
-	Logger   *slog.Logger
-
-	// Archives is storage.Options.Archives.
-	Archives []objectstore.Store
-	// PeerArchives are the further stores of the other replicas. They need not exist on this machine.
-	PeerArchives []objectstore.Store
-	// ProposeEdit, if not nil, logs a result of FindDueEdit and waits for its commit.
-	ProposeEdit func(context.Context, *catalog.Edit) error
-	// ConnectPeers is nil for a replica that asks no peer.
-	ConnectPeers PeerConnector
-	// KeepsDataInLog is that of the packlog.Application.
-	KeepsDataInLog bool
-	// ArchiveBytesPerSecond paces the copy of a checkpoint to a store by sleeping. 0 is unlimited.
-	ArchiveBytesPerSecond int64
-	// ArchiveRetention is the age from which ops are pruned from Archives. 0 keeps them.
-	ArchiveRetention time.Duration
-	// RequestCheckpoint is required with ArchiveRetention. It has no effect on a backup.
-	RequestCheckpoint func()
-
 	// HasCredential reports whether a valid credential has name. By default every name has one.
 	HasCredential func(name string) bool
 
 	// Tests and the simulator set the remaining fields.
 	PageSize              int
-	OpenStore             func(url string) objectstore.Store
 	NewState              func() (*replay.State, error)
-	GetTime               func() time.Time
 	MeasureAvailableBytes func() int64
 }
 
-func (o *Options) hasArchive() bool { return len(o.Archives) > 0 }
-
-func (o *Options) getArchiveURLs() (urls []string) {
-	for _, store := range o.Archives {
-		urls = append(urls, store.String())
-	}
-	return urls
-}
-
 func (o *Options) applyDefaults() {
+	o.ApplyDefaults()
 	if o.PageSize == 0 {
 		o.PageSize = defaultPageSize
 	}
 	if source := o.Source; o.NewState == nil {
 		o.NewState = func() (*replay.State, error) { return replay.NewState(source.Application, source.Limits) }
 	}
-	if o.OpenStore == nil {
-		o.OpenStore = objectstore.Open
-	}
 	if o.HasCredential == nil {
 		o.HasCredential = func(string) bool { return true }
-	}
-	if o.GetTime == nil {
-		o.GetTime = time.Now
 	}
 	if o.MeasureAvailableBytes == nil {
 		o.MeasureAvailableBytes = func() int64 { return memorylimit.MeasureAvailableBytes(os.DirFS("/")) }
@@ -110,23 +66,18 @@ func (o *Options) applyDefaults() {
 // replica.ChangeRecorder; its other methods are safe for concurrent use.
 type Feed struct {
 	*recorder
+	// Archive supplies the ops and the checkpoints that the data directory no longer has.
+	Archive   *archive.Manager
 	options   Options
 	budget    *diskBudget
 	files     *fileSet
 	writer    writerState
 	bases     *baseRetention
-	archive   *feedArchive
 	consumers *consumerTable
 	// recordedForkID is the content of recordingHistoryFileName at Open.
 	recordedForkID wire.HistoryID
 	// emptyRangeFile belongs to storeEmptyRanges.
 	emptyRangeFile *emptyRangeFile
-	// catalogError is the last result of proposeDueEdit.
-	catalogError sharedError
-	// deferredStart is shared by FindDueEdit and RefillStores.
-	deferredStart deferredStart
-	// hasRemovedLegacyMarkers and hasProposedUploads belong to FindDueEdit.
-	hasRemovedLegacyMarkers, hasProposedUploads bool
 
 	// ctx ends at Close.
 	ctx        context.Context
@@ -162,26 +113,25 @@ func Open(options Options) (*Feed, error) {
 	f.recordedForkID = loadRecordingHistory(&f.options)
 	f.recorder = newRecorder(&f.options, files.getNextOp())
 	f.isRecording = wasRecording
-	f.archive = &feedArchive{options: &f.options, listSlot: make(chan struct{}, 1), getLimitOp: f.getLimitOp}
-	f.archive.damaged.loadKeys(&f.options)
-	f.archive.openStores = map[string]objectstore.Store{}
-	f.archive.retention.prunes = make([]storePrune, len(options.Archives))
-	f.archive.retention.baseHeads = map[archive.Base]wire.PrepareHeader{}
-	f.bases = &baseRetention{storage: options.Source.Storage, budget: budget, archive: f.archive}
+	f.ctx, f.cancel = context.WithCancel(context.Background())
+	f.Archive = archive.NewManager(f.ctx, &f.options.Options, archive.Progress{
+		GetCompleted: f.getCompleted, GetLimitOp: f.getLimitOp, GetProgressChannel: f.getProgressChannel,
+	})
+	f.bases = &baseRetention{
+		storage: options.Source.Storage, budget: budget, archive: f.Archive, HasArchive: options.HasArchive(),
+	}
 	f.consumers = loadConsumerTable(&f.options)
 	f.recoverEmptyRanges(f.emptyRangeFile.loaded)
-	f.ctx, f.cancel = context.WithCancel(context.Background())
 	return f, nil
 }
 
 // Start begins the background work, once the replica has opened its storage for good. An archive may
 // block for long, and a disk for a moment, so each has its own goroutine.
 func (f *Feed) Start() {
-	f.archive.addTimeouts(f.ctx)
+	f.Archive.Start()
 	f.goroutines.Go(f.runEncoder)
 	f.goroutines.Go(f.runWriter)
 	f.goroutines.Go(f.runArchiver)
-	f.goroutines.Go(f.runCatalogEditor)
 }
 
 // InvalidateChanges makes Close remove the changes that were recorded since Open, instead of storing them.
@@ -200,7 +150,7 @@ func (f *Feed) Close() {
 	}
 	f.logFailure("storing the consumers' offsets", f.consumers.store())
 	f.files.closeOutput()
-	f.logFailure("archiving a checkpoint", f.archive.archiveBasesAtClose())
+	f.Archive.Close()
 }
 
 func (f *Feed) logFailure(action string, err error) {
@@ -228,7 +178,7 @@ func (f *Feed) runWriter() {
 		case <-f.ctx.Done():
 			return
 		case <-f.pages.writerWake:
-			if f.writer.lastError.get() == nil {
+			if f.writer.lastError.Get() == nil {
 				_ = f.writePages(false) // Maintain repeats a failed write and reports it.
 			}
 		case <-ticker.C:
@@ -238,7 +188,7 @@ func (f *Feed) runWriter() {
 }
 
 func (f *Feed) runArchiver() {
-	for f.options.hasArchive() && f.ctx.Err() == nil {
+	for f.options.HasArchive() && f.ctx.Err() == nil {
 		f.MaintainArchive()
 		select {
 		case <-f.ctx.Done():
@@ -261,13 +211,9 @@ func (f *Feed) Maintain() {
 
 // MaintainArchive does the periodic work on the archive.
 func (f *Feed) MaintainArchive() {
-	missing, _ := f.findMissingRanges()
-	isListingUsed := f.HasActiveConsumer() || len(f.consumers.list()) > 0 || f.options.KeepsDataInLog ||
-		len(missing) > 0
-	if err := f.archive.maintain(f.ctx, isListingUsed); f.ctx.Err() == nil {
-		f.logFailure("archiving a checkpoint", err)
-		f.logFailure("pruning the archive", f.applyRetention())
-		f.consumers.resolveTimestamps(f.findArchivedTimestamp)
+	f.Archive.Maintain(f.HasActiveConsumer() || len(f.consumers.list()) > 0)
+	if f.ctx.Err() == nil {
+		f.consumers.resolveTimestamps(f.Archive.FindTimestamp)
 	}
 }
 
@@ -287,26 +233,6 @@ func (f *Feed) RegisterConsumer() uint64 {
 		}
 	}
 	return f.getCompletedOp()
-}
-
-// sharedError is the latest result of a repeated task.
-type sharedError struct {
-	mutex sync.Mutex
-	err   error
-}
-
-func (e *sharedError) get() error {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	return e.err
-}
-
-// set returns err.
-func (e *sharedError) set(err error) error {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.err = err
-	return err
 }
 
 // signal wakes the goroutine that receives from wake, whose capacity is 1.

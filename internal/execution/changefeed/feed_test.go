@@ -13,18 +13,16 @@ import (
 	"strconv"
 	"strings"
 	"testing"
-	"time"
 
 	"go.uber.org/goleak"
 
+	"github.com/palomar-seats/packlog/internal/archive"
 	"github.com/palomar-seats/packlog/internal/execution/executor"
-	"github.com/palomar-seats/packlog/internal/execution/replay"
-	"github.com/palomar-seats/packlog/internal/execution/replay/replaytest"
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
-	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
+	"github.com/palomar-seats/packlog/internal/testsupport/feedtest"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/internal/testsupport/storetest"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
@@ -33,123 +31,43 @@ import (
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
-var errEndOfFeed = errors.New("end of the feed")
-
-// fixture is a replica with a feed whose background writer does not run.
+// fixture adds the feed's own type to a feedtest.Fixture.
 type fixture struct {
-	*replaytest.Replica
-	t              *testing.T
-	retentionBytes int64
-	feed           *Feed
-	// archive is nil, or the archive of the replica.
-	archive              vfs.FileSystem
-	now                  time.Time
+	*feedtest.Fixture
+	t                    *testing.T
+	feed                 *Feed
 	availableMemoryBytes int64
-	// reference executes each op once and always records; expected holds its blocks by op-1.
-	reference   *replay.State
-	expected    [][]byte
-	lastChanges executor.Changes
 }
 
 func newFixture(t *testing.T, seed uint64, retentionBytes int64) *fixture {
 	return newArchivingFixture(t, seed, retentionBytes, nil)
 }
 
-func newArchivingFixture(t *testing.T, seed uint64, retentionBytes int64, archive vfs.FileSystem) *fixture {
-	options := storage.Options{
-		SegmentSize: 8 << 10, RetentionBytes: retentionBytes, Archives: storetest.NewStores(archive),
-	}
-	f := &fixture{
-		Replica: replaytest.NewReplica(t, seed, options), t: t, retentionBytes: retentionBytes, archive: archive,
-		now: time.Unix(1, 0), availableMemoryBytes: 1 << 40,
-	}
-	var err error
-	f.reference, err = replay.NewState(f.Source.Application, f.Cluster.Limits)
-	require.NoError(t, err)
-	f.reference.Executor.SetChangeRecording(true)
-	t.Cleanup(f.reference.Close)
-	f.openFeed()
+// newFixtureWithLateArchive returns a replica with an empty archive, whose log no longer starts at op 1, and the
+// first op that it serves.
+func newFixtureWithLateArchive(t *testing.T) (_ *fixture, oldestOp uint64) {
+	f := newArchivingFixture(t, 1, 2<<20, vfs.NewMemoryFileSystem(512, 1))
+	return f, f.EmptyArchive()
+}
+
+func newArchivingFixture(t *testing.T, seed uint64, retentionBytes int64, volume vfs.FileSystem) *fixture {
+	f := &fixture{t: t, availableMemoryBytes: 1 << 40}
+	f.Fixture = feedtest.NewFixture(t, seed, retentionBytes, volume, f.openFeed)
+	f.OpenFeed()
 	return f
 }
 
-func (f *fixture) getStore() objectstore.Store { return objectstore.NewDirectory(f.archive) }
-
-func (f *fixture) openFeed() {
+func (f *fixture) openFeed() feedtest.Feed {
 	var err error
 	f.feed, err = Open(Options{
-		Source: f.Source, FileSystem: f.FileSystem, RetentionBytes: f.retentionBytes, Executor: f.State.Executor,
-		Logger: slog.New(slog.DiscardHandler), Archives: storetest.NewStores(f.archive),
-		GetTime: func() time.Time { return f.now }, MeasureAvailableBytes: func() int64 {
-			return f.availableMemoryBytes
+		Options: archive.Options{
+			Source: f.Source, FileSystem: f.FileSystem, Executor: f.State.Executor,
+			Logger: slog.New(slog.DiscardHandler), Archives: storetest.NewStores(f.Archive), GetTime: f.GetTime,
 		},
+		RetentionBytes: f.RetentionBytes, MeasureAvailableBytes: func() int64 { return f.availableMemoryBytes },
 	})
 	require.NoError(f.t, err)
-}
-
-func (f *fixture) applyPrepare(prepare *wire.Prepare) {
-	f.feed.BeginApply(&prepare.PrepareHeader)
-	require.NoError(f.t, f.State.Apply(prepare))
-	f.feed.PublishChanges(&prepare.PrepareHeader, f.feed.FinishApply(&prepare.PrepareHeader))
-}
-
-func (f *fixture) commitPrepares(count int) {
-	var encoder changestream.Encoder
-	for range count {
-		prepare := f.LogPrepare()
-		require.NoError(f.t, f.reference.Apply(prepare))
-		f.lastChanges = f.reference.Executor.SwapChanges(f.lastChanges)
-		f.expected = append(f.expected, appendChanges(nil, &encoder, f.Source.ClusterID, &prepare.PrepareHeader,
-			f.lastChanges))
-		f.applyPrepare(prepare)
-	}
-}
-
-func (f *fixture) writeCheckpoint() {
-	f.flushChanges()
-	f.WriteCheckpoint()
-}
-
-func (f *fixture) flushChanges() {
-	f.t.Helper()
-	require.NoError(f.t, f.feed.FlushChanges())
-}
-
-func (f *fixture) restartAfterPowerLoss() {
-	f.Restart()
-	f.openFeed()
-	for _, prepare := range f.Prepares[f.State.Head.Op:] {
-		f.applyPrepare(prepare)
-	}
-}
-
-type writerFunc func([]byte) error
-
-func (write writerFunc) Write(data []byte) (int, error) { return len(data), write(data) }
-
-// readToEnd returns the stream up to its first wait.
-func (f *fixture) readToEnd(from string) ([]byte, error) {
-	var received []byte
-	err := f.feed.Stream(f.t.Context(), from, writerFunc(func(data []byte) error {
-		received = append(received, data...)
-		if len(data) == 0 {
-			return errEndOfFeed
-		}
-		return nil
-	}))
-	if errors.Is(err, errEndOfFeed) {
-		err = nil
-	}
-	return received, err
-}
-
-func (f *fixture) requireStream(firstOp uint64) {
-	f.t.Helper()
-	actual, err := f.readToEnd(strconv.FormatUint(firstOp, 10))
-	require.NoError(f.t, err)
-	if expected := bytes.Join(f.expected[firstOp-1:], nil); !bytes.Equal(actual, expected) {
-		f.t.Fatalf("the stream from op %d has %d bytes that differ from the %d expected", firstOp, len(actual),
-			len(expected))
-	}
+	return f.feed
 }
 
 func (f *fixture) listChangeFiles() []string {
@@ -160,15 +78,15 @@ func (f *fixture) listChangeFiles() []string {
 
 func TestFirstConsumerGetsTheHistoryByReplay(t *testing.T) {
 	f := newFixture(t, 1, 1<<30)
-	f.commitPrepares(30)
-	f.writeCheckpoint()
-	f.commitPrepares(30)
+	f.CommitPrepares(30)
+	f.FlushAndCheckpoint()
+	f.CommitPrepares(30)
 	if names := f.listChangeFiles(); len(names) > 0 {
 		t.Fatalf("changes were recorded without a consumer: %v", names)
 	}
 	for _, firstOp := range []uint64{1, 30, 31, 32, 61} {
-		f.requireStream(firstOp)
-		f.commitPrepares(3)
+		f.RequireStream(firstOp)
+		f.CommitPrepares(3)
 	}
 }
 
@@ -181,30 +99,30 @@ func TestOffsetsSurviveRestartsAndRecycling(t *testing.T) {
 			const retentionBytes = 256 << 10
 			f, random := newFixture(t, seed, retentionBytes), rand.New(rand.NewPCG(seed, 0))
 			f.feed.RegisterConsumer()
-			f.commitPrepares(20)
-			f.flushChanges()
+			f.CommitPrepares(20)
+			f.FlushChanges()
 			for round := 0; round < 80 || f.feed.GetOldestOp() == 1; round++ {
 				if round == 400 {
 					t.Fatalf("op 1 is still retained after %d rounds, expected it to be recycled", round)
 				}
-				f.commitPrepares(1 + random.IntN(8))
+				f.CommitPrepares(1 + random.IntN(8))
 				switch random.IntN(4) {
 				case 0:
-					f.writeCheckpoint()
+					f.FlushAndCheckpoint()
 				case 1:
-					f.flushChanges()
+					f.FlushChanges()
 				case 2:
-					f.restartAfterPowerLoss()
+					f.RestartAfterPowerLoss()
 				}
-				f.requireStream(uint64(len(f.expected) - random.IntN(20)))
-				f.requireStream(f.feed.GetOldestOp())
+				f.RequireStream(uint64(len(f.Expected) - random.IntN(20)))
+				f.RequireStream(f.feed.GetOldestOp())
 			}
-			f.writeCheckpoint()
-			f.restartAfterPowerLoss()
+			f.FlushAndCheckpoint()
+			f.RestartAfterPowerLoss()
 			if size := f.feed.files.getTotalSize(); size > retentionBytes/retentionDivisor*3/2 {
 				t.Fatalf("the files have %d bytes", size)
 			}
-			_, err := f.readToEnd(strconv.FormatUint(f.feed.GetOldestOp()-1, 10))
+			_, err := f.ReadToEnd(strconv.FormatUint(f.feed.GetOldestOp()-1, 10))
 			if !errors.Is(err, storage.ErrNotRetained) {
 				t.Fatalf("error before the oldest op is %v, expected %v", err, storage.ErrNotRetained)
 			}
@@ -218,20 +136,20 @@ func TestCorruptFileIsAnErrorNeverAGap(t *testing.T) {
 		f := newFixture(t, seed, 256<<10)
 		f.feed.RegisterConsumer()
 		for range 20 {
-			f.commitPrepares(10)
-			f.writeCheckpoint()
+			f.CommitPrepares(10)
+			f.FlushAndCheckpoint()
 		}
-		f.restartAfterPowerLoss()
+		f.RestartAfterPowerLoss()
 		name := f.listChangeFiles()[seed%4]
 		file, err := f.FileSystem.Open(name, false)
 		require.NoError(t, err)
 		require.NoError(t, file.Write(make([]byte, 512), int64(seed%2*512)))
 		firstOp := f.feed.GetOldestOp()
-		actual, err := f.readToEnd(changestream.FromOldest)
+		actual, err := f.ReadToEnd(changestream.FromOldest)
 		if errors.Is(err, storage.ErrNotRetained) {
 			errorCount++
 		}
-		expected := bytes.Join(f.expected[firstOp-1:], nil)
+		expected := bytes.Join(f.Expected[firstOp-1:], nil)
 		if !bytes.HasPrefix(expected, actual) || err == nil && len(actual) < len(expected) {
 			t.Fatalf("seed %d: the stream has %d of %d bytes and error %v", seed, len(actual), len(expected), err)
 		}
@@ -244,15 +162,15 @@ func TestCorruptFileIsAnErrorNeverAGap(t *testing.T) {
 func TestFullDiskDelaysTheFilesButNotExecution(t *testing.T) {
 	f := newFixture(t, 1, 1<<30)
 	f.feed.RegisterConsumer()
-	f.commitPrepares(20)
+	f.CommitPrepares(20)
 	f.FileSystem.SetCapacity(1)
 	if err := f.feed.FlushChanges(); !errors.Is(err, vfs.ErrNoSpace) {
 		t.Fatalf("error is %v, expected %v", err, vfs.ErrNoSpace)
 	}
-	f.requireStream(1)
+	f.RequireStream(1)
 	f.FileSystem.SetCapacity(0)
-	f.writeCheckpoint()
-	f.restartAfterPowerLoss()
+	f.FlushAndCheckpoint()
+	f.RestartAfterPowerLoss()
 	if found, _ := f.feed.files.readFrom(1); found.nextOp != 21 {
 		t.Fatalf("the files end before op %d, expected 21", found.nextOp)
 	}
@@ -261,22 +179,22 @@ func TestFullDiskDelaysTheFilesButNotExecution(t *testing.T) {
 func TestRecordingStopsOnlyWhenNoOffsetRemains(t *testing.T) {
 	f := newFixture(t, 1, 256<<10)
 	f.feed.RegisterConsumer()
-	f.now = f.now.Add(2 * consumerIdleTimeout)
+	f.Now = f.Now.Add(2 * consumerIdleTimeout)
 	for f.feed.stopUnconsumedRecording(); f.feed.isRecording; f.feed.stopUnconsumedRecording() {
-		f.commitPrepares(1)
-		f.flushChanges()
+		f.CommitPrepares(1)
+		f.FlushChanges()
 		firstOp, _ := f.feed.files.getLastRun()
 		if firstOp == 1 && f.feed.unconsumedBytes > f.feed.budget.getShareBytes() {
 			t.Fatal("recording is about to stop although op 1 is retained")
 		}
 	}
-	f.commitPrepares(5)
-	f.writeCheckpoint()
+	f.CommitPrepares(5)
+	f.FlushAndCheckpoint()
 	if names := f.listChangeFiles(); len(names) > 0 {
 		t.Fatalf("files remain: %v", names)
 	}
-	f.commitPrepares(5)
-	f.requireStream(f.feed.GetOldestOp())
+	f.CommitPrepares(5)
+	f.RequireStream(f.feed.GetOldestOp())
 }
 
 type seatKey struct {
@@ -313,14 +231,14 @@ func TestSnapshotEqualsTheSumOfTheChanges(t *testing.T) {
 	seatCount := 0
 	for seed := range uint64(20) {
 		f := newFixture(t, seed, 1<<30)
-		f.commitPrepares(40)
-		f.writeCheckpoint()
-		f.commitPrepares(int(seed))
-		snapshot, err := f.readToEnd(changestream.FromSnapshot)
+		f.CommitPrepares(40)
+		f.FlushAndCheckpoint()
+		f.CommitPrepares(int(seed))
+		snapshot, err := f.ReadToEnd(changestream.FromSnapshot)
 		require.NoError(t, err)
 		actual, expected := map[seatKey]reservation.SeatState{}, map[seatKey]reservation.SeatState{}
 		applyToSeats(t, actual, snapshot)
-		applyToSeats(t, expected, bytes.Join(f.expected, nil))
+		applyToSeats(t, expected, bytes.Join(f.Expected, nil))
 		seatCount += len(actual)
 		if !maps.Equal(actual, expected) {
 			t.Fatalf("seed %d: the snapshot has %d seats, and the changes add up to %d", seed, len(actual),
@@ -334,7 +252,7 @@ func TestSnapshotEqualsTheSumOfTheChanges(t *testing.T) {
 
 func TestOneCredentialLeavesStreamsAndAReplayToOthers(t *testing.T) {
 	f := newFixture(t, 1, 1<<30)
-	f.commitPrepares(5)
+	f.CommitPrepares(5)
 	openCursor := func(credentialName string, startsReplay bool) error {
 		cursor, err := f.feed.OpenCursor("1", credentialName)
 		if err != nil {
@@ -356,14 +274,14 @@ func TestOneCredentialLeavesStreamsAndAReplayToOthers(t *testing.T) {
 
 func TestBlockedConsumersDelayNothingAndAreLimited(t *testing.T) {
 	f := newFixture(t, 1, 1<<30)
-	f.commitPrepares(5)
+	f.CommitPrepares(5)
 	f.feed.Start()
 	defer f.feed.Close()
 	ctx, cancel := context.WithCancel(t.Context())
 	results, isBlocked := make(chan error), make(chan struct{})
 	startBlockedStream := func(from string) {
 		go func() {
-			results <- f.feed.Stream(ctx, from, writerFunc(func([]byte) error {
+			results <- f.feed.Stream(ctx, from, feedtest.WriterFunc(func([]byte) error {
 				isBlocked <- struct{}{}
 				<-ctx.Done()
 				return ctx.Err()
@@ -376,7 +294,7 @@ func TestBlockedConsumersDelayNothingAndAreLimited(t *testing.T) {
 			startBlockedStream("1")
 			continue
 		}
-		if _, err := f.readToEnd("1"); !errors.Is(err, ErrBusy) {
+		if _, err := f.ReadToEnd("1"); !errors.Is(err, ErrBusy) {
 			t.Errorf("error of a further replay is %v, expected %v", err, ErrBusy)
 		}
 		startBlockedStream("6")
@@ -384,16 +302,16 @@ func TestBlockedConsumersDelayNothingAndAreLimited(t *testing.T) {
 	if err := f.feed.Stream(ctx, "6", io.Discard); !errors.Is(err, ErrBusy) {
 		t.Errorf("error of a further stream is %v, expected %v", err, ErrBusy)
 	}
-	f.commitPrepares(200)
+	f.CommitPrepares(200)
 	cancel()
 	for range maxStreamCount {
 		if err := <-results; !errors.Is(err, context.Canceled) {
 			t.Errorf("error of a canceled stream is %v", err)
 		}
 	}
-	f.requireStream(1)
+	f.RequireStream(1)
 	for _, from := range []string{"", "0", "-1", "newest"} {
-		if _, err := f.readToEnd(from); !errors.Is(err, ErrInvalidStart) {
+		if _, err := f.ReadToEnd(from); !errors.Is(err, ErrInvalidStart) {
 			t.Errorf("error for start %q is %v, expected %v", from, err, ErrInvalidStart)
 		}
 	}
@@ -415,7 +333,7 @@ func FuzzIndexPages(f *testing.F) {
 
 func TestDiscardedPrepareIsNeitherPublishedNorAStartOffset(t *testing.T) {
 	f := newFixture(t, 1, 1<<30)
-	f.commitPrepares(3)
+	f.CommitPrepares(3)
 	committedOp := f.State.Head.Op
 	uncommitted := wire.PrepareHeader{Op: committedOp + 1}
 	for range 2 { // Without recording, then with it.
@@ -424,7 +342,7 @@ func TestDiscardedPrepareIsNeitherPublishedNorAStartOffset(t *testing.T) {
 		if op := f.feed.RegisterConsumer(); op != committedOp {
 			t.Fatalf("RegisterConsumer() = %d, expected the committed op %d", op, committedOp)
 		}
-		if blocks, err := f.readToEnd(strconv.FormatUint(uncommitted.Op, 10)); len(blocks) != 0 || err != nil {
+		if blocks, err := f.ReadToEnd(strconv.FormatUint(uncommitted.Op, 10)); len(blocks) != 0 || err != nil {
 			t.Fatalf("op %d is served before its commit", uncommitted.Op)
 		}
 	}
@@ -432,7 +350,7 @@ func TestDiscardedPrepareIsNeitherPublishedNorAStartOffset(t *testing.T) {
 
 func TestRollbackNeitherLowersTheStartOffsetNorDelaysConsumers(t *testing.T) {
 	f := newFixture(t, 1, 1<<30)
-	f.commitPrepares(3)
+	f.CommitPrepares(3)
 	committedOp := f.State.Head.Op
 	f.feed.BeginApply(&wire.PrepareHeader{Op: committedOp + 5}) // A view change discards it.
 	f.feed.ProlongRecording()

@@ -5,19 +5,19 @@ import "testing"
 func TestCloseRemovesInvalidatedChanges(t *testing.T) {
 	f := newFixture(t, 1, 1<<30)
 	f.feed.ProlongRecording()
-	f.commitPrepares(10)
-	f.flushChanges()
+	f.CommitPrepares(10)
+	f.FlushChanges()
 	expectedOp := f.State.Head.Op + 1
-	f.commitPrepares(10)
-	f.restartAfterPowerLoss()
-	f.flushChanges() // The writer stores a part of a long replay before its comparison.
-	f.commitPrepares(10)
+	f.CommitPrepares(10)
+	f.RestartAfterPowerLoss()
+	f.FlushChanges() // The writer stores a part of a long replay before its comparison.
+	f.CommitPrepares(10)
 	f.feed.InvalidateChanges()
 	f.feed.Close()
 
-	f.restartAfterPowerLoss()
+	f.RestartAfterPowerLoss()
 	if nextOp := f.feed.files.getNextOp(); nextOp != expectedOp {
 		t.Fatalf("the files end before op %d, expected %d", nextOp, expectedOp)
 	}
-	f.requireStream(1)
+	f.RequireStream(1)
 }

@@ -54,20 +54,20 @@ func (f *fixture) requireOffsetSurvives(fault *error, err error) {
 	f.t.Helper()
 	oldestOp := f.feed.GetOldestOp()
 	*fault = err
-	if _, err := f.readToEnd(strconv.FormatUint(oldestOp, 10)); err == nil || errors.Is(err, storage.ErrNotRetained) {
+	if _, err := f.ReadToEnd(strconv.FormatUint(oldestOp, 10)); err == nil || errors.Is(err, storage.ErrNotRetained) {
 		f.t.Errorf("the error is %v, expected a temporary one", err)
 	}
 	if op := f.feed.GetOldestOp(); op != oldestOp {
 		f.t.Errorf("the oldest op during %v is %d, expected %d", err, op, oldestOp)
 	}
 	*fault = nil
-	f.requireStream(oldestOp)
+	f.RequireStream(oldestOp)
 }
 
 func TestUnreadableArchiveLosesNoOffset(t *testing.T) {
 	archive := &unreadableFileSystem{FileSystem: vfs.NewMemoryFileSystem(512, 1)}
 	f := newArchivingFixture(t, 1, 64<<10, archive.FileSystem)
-	f.commitCheckpoints(20)
+	f.CommitCheckpoints(20)
 	f.feed.options.Archives = storetest.NewStores(archive)
 	f.requireOffsetSurvives(&archive.listErr, syscall.EIO)
 	f.requireOffsetSurvives(&archive.listErr, fs.ErrNotExist)
@@ -80,7 +80,7 @@ func TestUnreadableArchiveLosesNoOffset(t *testing.T) {
 
 func TestUnreadableLogLosesNoOffset(t *testing.T) {
 	f := newFixture(t, 1, 1<<30)
-	f.commitPrepares(30)
+	f.CommitPrepares(30)
 	disk := &unreadableFileSystem{FileSystem: f.FileSystem.Clone()}
 	var err error
 	f.Source.Storage, err = storage.Open(disk, replay.GetIdentity(f.Cluster, 0),
@@ -93,10 +93,10 @@ func TestUnreadableRecordingLosesNoOffset(t *testing.T) {
 	f := newFixture(t, 1, 256<<10)
 	f.feed.RegisterConsumer()
 	for f.Source.Storage.Log.GetOldestOp() == 1 {
-		f.commitPrepares(10)
-		f.writeCheckpoint()
+		f.CommitPrepares(10)
+		f.FlushAndCheckpoint()
 	}
-	f.restartAfterPowerLoss()
+	f.RestartAfterPowerLoss()
 	disk := &unreadableFileSystem{FileSystem: f.FileSystem, namePrefix: "changes-"}
 	f.feed.files.fileSystem = disk
 	f.requireOffsetSurvives(&disk.readErr, syscall.EIO)

@@ -35,7 +35,7 @@ func (f *Feed) DiscardUncomparedOps(lastOp uint64) error {
 	f.writer.mutex.Lock()
 	defer f.writer.mutex.Unlock()
 	// A log that is the only copy of its ops needs its checkpoints. No replay reads it until a refill has connected it.
-	if !f.options.KeepsDataInLog || f.options.hasArchive() {
+	if !f.options.KeepsDataInLog || f.options.HasArchive() {
 		if err := f.releaseCheckpointsAfter(0); err != nil {
 			return err
 		}

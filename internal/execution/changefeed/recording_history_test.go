@@ -17,17 +17,17 @@ import (
 // loseOpsAfter restarts the replica with a log that ends at commonOp. Later prepares differ from the lost ones.
 func (f *fixture) loseOpsAfter(commonOp uint64) {
 	require.NoError(f.t, f.Source.Storage.Log.Append(f.Prepares[commonOp-1:commonOp]))
-	f.Prepares, f.expected = f.Prepares[:commonOp], f.expected[:commonOp]
+	f.Prepares, f.Expected = f.Prepares[:commonOp], f.Expected[:commonOp]
 	f.CompleteHeader = func(header *wire.PrepareHeader) { header.Timestamp += int64(time.Millisecond) }
 	var err error
-	f.reference, err = replay.NewState(f.Source.Application, f.Cluster.Limits)
+	f.Reference, err = replay.NewState(f.Source.Application, f.Cluster.Limits)
 	require.NoError(f.t, err)
-	f.t.Cleanup(f.reference.Close)
+	f.t.Cleanup(f.Reference.Close)
 	for _, prepare := range f.Prepares {
-		require.NoError(f.t, f.reference.Apply(prepare))
+		require.NoError(f.t, f.Reference.Apply(prepare))
 	}
-	f.reference.Executor.SetChangeRecording(true)
-	f.restartAfterPowerLoss()
+	f.Reference.Executor.SetChangeRecording(true)
+	f.RestartAfterPowerLoss()
 }
 
 // enterFork writes the metadata of a fork after commonOp. Version 0.5 does that without callsFeed.
@@ -46,8 +46,8 @@ func (f *fixture) enterFork(commonOp uint64, callsFeed bool) {
 func (f *fixture) recordPrepares(count int) {
 	for index := range count {
 		f.HasOnlyLookups = index >= count-3
-		if f.commitPrepares(1); index%5 == 0 || index == count-1 {
-			f.flushChanges()
+		if f.CommitPrepares(1); index%5 == 0 || index == count-1 {
+			f.FlushChanges()
 		}
 	}
 	f.HasOnlyLookups = false
@@ -55,10 +55,10 @@ func (f *fixture) recordPrepares(count int) {
 
 func (f *fixture) requireWholeFeed() {
 	f.t.Helper()
-	for op := uint64(1); op <= uint64(len(f.expected)); op++ {
-		f.requireStream(op)
+	for op := uint64(1); op <= uint64(len(f.Expected)); op++ {
+		f.RequireStream(op)
 		for skipped := op; skipped < f.feed.SkipEmptyOps(op, 0); skipped++ {
-			if skipped > uint64(len(f.expected)) || countChanges(f.expected[skipped-1]) > 0 {
+			if skipped > uint64(len(f.Expected)) || countChanges(f.Expected[skipped-1]) > 0 {
 				f.t.Fatalf("a consumer at op %d skips op %d, which is not known to be empty", op, skipped)
 			}
 		}
@@ -76,15 +76,15 @@ func TestForkRemovesOnlyTheRecordingOfLostOps(t *testing.T) {
 			f.loseOpsAfter(commonOp)
 			f.enterFork(commonOp, true)
 			if seed%3 == 1 {
-				f.restartAfterPowerLoss()
+				f.RestartAfterPowerLoss()
 			}
 			if firstOp, nextOp := f.feed.files.getLastRun(); firstOp != 1 || nextOp != commonOp+1 {
 				t.Fatalf("the files have ops %d to %d, expected 1 to %d", firstOp, nextOp-1, commonOp)
 			}
 			f.requireWholeFeed()
-			f.commitPrepares(45)
+			f.CommitPrepares(45)
 			if seed%3 == 2 {
-				f.restartAfterPowerLoss()
+				f.RestartAfterPowerLoss()
 			}
 			f.requireWholeFeed()
 		})
@@ -102,14 +102,14 @@ func TestUpgradeRemovesTheRecordingOfAReplacedHistory(t *testing.T) {
 			f.loseOpsAfter(commonOp)
 			f.enterFork(commonOp, false)
 			f.recordPrepares(1 + random.IntN(60))
-			f.restartAfterPowerLoss()
+			f.RestartAfterPowerLoss()
 			f.requireWholeFeed()
-			for _, op := range []uint64{commonOp, uint64(len(f.expected))} {
+			for _, op := range []uint64{commonOp, uint64(len(f.Expected))} {
 				if found, _ := f.feed.readRecorded(op, new([]byte)); len(found.data) == 0 {
 					t.Errorf("op %d is not recorded any more", op)
 				}
 			}
-			f.commitPrepares(45)
+			f.CommitPrepares(45)
 			f.requireWholeFeed()
 		})
 	}
@@ -123,10 +123,10 @@ func TestRecordingOfAForkIsCheckedOnce(t *testing.T) {
 		f.recordPrepares(5)
 		f.enterFork(5, callsFeed)
 		f.recordPrepares(5)
-		f.writeCheckpoint()
+		f.FlushAndCheckpoint()
 		require.NoError(t, f.Source.Storage.Log.Reset(f.State.Head))
 		names := f.listChangeFiles()
-		f.restartAfterPowerLoss()
+		f.RestartAfterPowerLoss()
 		found, _ := f.feed.readRecorded(8, new([]byte))
 		if isKept := len(found.data) > 0 && slices.Equal(names, f.listChangeFiles()); isKept != callsFeed {
 			t.Errorf("callsFeed %t: isKept is %t", callsFeed, isKept)

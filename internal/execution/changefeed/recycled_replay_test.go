@@ -12,7 +12,7 @@ import (
 func TestReplayWhoseNextOpIsRecycledResumesFromALaterBase(t *testing.T) {
 	const from = changestream.FromSnapshotAtPrefix + "100"
 	f := newFixture(t, 1, 64<<10)
-	f.commitPrepares(100)
+	f.CommitPrepares(100)
 	getCommittedRange := f.Source.GetCommittedRange
 	f.Source.GetCommittedRange = func() (firstOp, lastOp uint64, err error) { return 1, 0, nil }
 	cursor, err := f.feed.OpenCursor(from, "")
@@ -22,9 +22,9 @@ func TestReplayWhoseNextOpIsRecycledResumesFromALaterBase(t *testing.T) {
 		t.Fatalf("Read returns mustWait %t and error %v, expected a wait", mustWait, err)
 	}
 	f.Source.GetCommittedRange = getCommittedRange
-	f.writeCheckpoint()
+	f.FlushAndCheckpoint()
 	for f.Source.Storage.Log.GetOldestOp() == 1 {
-		f.commitPrepares(1)
+		f.CommitPrepares(1)
 	}
 	var actual []byte
 	for isWaiting := false; !isWaiting; {
@@ -32,7 +32,7 @@ func TestReplayWhoseNextOpIsRecycledResumesFromALaterBase(t *testing.T) {
 		require.NoError(t, err)
 		actual, isWaiting = append(actual, blocks...), mustWait
 	}
-	expected, err := f.readToEnd(from)
+	expected, err := f.ReadToEnd(from)
 	require.NoError(t, err)
 	if len(expected) == 0 || !bytes.Equal(actual, expected) {
 		t.Fatalf("the stream has %d bytes that differ from the %d of a new cursor", len(actual), len(expected))

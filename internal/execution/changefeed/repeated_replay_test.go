@@ -33,8 +33,8 @@ func (f *fixture) damageOneReplay(t *testing.T, damagedNumber int, firstOmittedO
 // requireChangesOrRefusal requires the changes of opCount ops or, if allowsRefusal, ErrResultsChanged after a prefix.
 func (f *fixture) requireChangesOrRefusal(t *testing.T, opCount int, allowsRefusal bool) {
 	t.Helper()
-	actual, err := f.readToEnd("1")
-	expected := bytes.Join(f.expected[:opCount], nil)
+	actual, err := f.ReadToEnd("1")
+	expected := bytes.Join(f.Expected[:opCount], nil)
 	isRefused := allowsRefusal && errors.Is(err, executor.ErrResultsChanged) && bytes.HasPrefix(expected, actual)
 	if !isRefused && !bytes.Equal(actual, expected) {
 		t.Errorf("the stream has %d bytes and the error %v, expected the %d bytes of %d ops", len(actual), err,
@@ -66,7 +66,7 @@ func TestDamagedReplayOfEarlierRulesDeliversNoWrongChange(t *testing.T) {
 					header.RulesVersion = wire.RulesVersion4
 				}
 			}
-			f.commitPrepares(30)
+			f.CommitPrepares(30)
 			f.feed.LimitChanges(&f.State.Head, f.State.Executor.GetResultsDigest())
 			f.damageOneReplay(t, damagedNumber, 10)
 			f.requireChangesOrRefusal(t, 30, damagedNumber > 0)

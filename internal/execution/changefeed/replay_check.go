@@ -107,16 +107,16 @@ func (k *knownResults) isReproducedBy(state *replay.State) bool {
 // findKnownResults returns those of the first checkpoint from op on, or else of the last op that consumers may get.
 func (f *Feed) findKnownResults(op uint64) *knownResults {
 	latest := f.getLimitResults()
-	for _, base := range f.getLocalCoverage().join(f.archive.getListing().coverage).bases {
-		if base.op < op || base.op > latest.op {
+	for _, base := range f.Archive.GetCoverage().Bases {
+		if base.Op < op || base.Op > latest.op {
 			continue
 		}
-		manifest, err := base.manifest, error(nil)
-		if base.archived != nil {
-			manifest, err = base.archived.ReadManifest(base.archived.Store)
+		manifest, err := base.Manifest, error(nil)
+		if base.Archived != nil {
+			manifest, err = base.Archived.ReadManifest(base.Archived.Store)
 		}
 		if manifest != nil && err == nil {
-			return &knownResults{op: base.op, manifest: manifest}
+			return &knownResults{op: base.Op, manifest: manifest}
 		}
 	}
 	return latest

@@ -45,7 +45,7 @@ func newAgreedFixture(t *testing.T, distance, firstOmittedOp uint64) (f *fixture
 		}
 	}
 	for range 300 {
-		f.commitPrepares(1)
+		f.CommitPrepares(1)
 		digests = append(digests, f.State.Executor.GetResultsDigest())
 	}
 	f.feed.LimitChanges(&f.State.Head, f.State.Executor.GetResultsDigest())
@@ -70,8 +70,8 @@ func TestTicketingReplayDeliversOnlyTheChangesOfAMajority(t *testing.T) {
 				f, _ := newAgreedFixture(t, distance, firstOmittedOp)
 				starts := []string{"1", changestream.FromSnapshot, changestream.FromSnapshotAtPrefix + "299"}
 				for _, from := range starts {
-					actual, err := f.readToEnd(from)
-					if !bytes.HasPrefix(bytes.Join(f.expected, nil), actual) {
+					actual, err := f.ReadToEnd(from)
+					if !bytes.HasPrefix(bytes.Join(f.Expected, nil), actual) {
 						t.Errorf("the stream from %s has changes that no majority has computed", from)
 					}
 					if !errors.Is(err, executor.ErrResultsChanged) {
@@ -86,16 +86,16 @@ func TestTicketingReplayDeliversOnlyTheChangesOfAMajority(t *testing.T) {
 func TestTicketingReplayNeedsATrialOnlyWithoutLoggedDigests(t *testing.T) {
 	for distance, expectedCount := range map[uint64]int{0: 4, 1: 2, 40: 2} {
 		f, replayCount := newAgreedFixture(t, distance, 0)
-		f.requireStream(1)
-		_, err := f.readToEnd(changestream.FromSnapshot)
+		f.RequireStream(1)
+		_, err := f.ReadToEnd(changestream.FromSnapshot)
 		require.NoError(t, err)
 		if *replayCount != expectedCount {
 			t.Errorf("distance %d: a stream and a snapshot take %d replays, expected %d", distance, *replayCount,
 				expectedCount)
 		}
-		actual, err := f.readToEnd(changestream.FromSnapshotAtPrefix + "200")
+		actual, err := f.ReadToEnd(changestream.FromSnapshotAtPrefix + "200")
 		require.NoError(t, err)
-		if !bytes.HasSuffix(actual, bytes.Join(f.expected[200:], nil)) {
+		if !bytes.HasSuffix(actual, bytes.Join(f.Expected[200:], nil)) {
 			t.Errorf("distance %d: the changes after the snapshot at op 200 differ from the expected ones", distance)
 		}
 	}
@@ -114,8 +114,8 @@ func TestReplayAfterATrialIsCheckedToo(t *testing.T) {
 			}
 			return machine, err
 		}
-		actual, err := f.readToEnd(from)
-		if !errors.Is(err, executor.ErrResultsChanged) || !bytes.HasPrefix(bytes.Join(f.expected, nil), actual) {
+		actual, err := f.ReadToEnd(from)
+		if !errors.Is(err, executor.ErrResultsChanged) || !bytes.HasPrefix(bytes.Join(f.Expected, nil), actual) {
 			t.Errorf("the stream from %s ends with %v after %d bytes", from, err, len(actual))
 		}
 	}

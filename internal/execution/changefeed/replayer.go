@@ -53,8 +53,8 @@ func (f *Feed) startReplay(op uint64, credentialName string) (*replayer, error) 
 		return nil, fmt.Errorf("%w of replays: %w", ErrBusy, err)
 	}
 	r := &replayer{feed: f, credentialName: credentialName, oldestLogOp: f.options.Source.Storage.Log.GetOldestOp()}
-	err := r.loadLatestBase(f.getLocalCoverage(), op)
-	if err != nil && !errors.Is(err, ErrBusy) && f.options.hasArchive() {
+	err := r.loadLatestBase(f.Archive.GetLocalCoverage(), op)
+	if err != nil && !errors.Is(err, ErrBusy) && f.options.HasArchive() {
 		if archiveErr := r.loadLatestArchivedBase(op); archiveErr == nil || !archive.IsReadFailure(err) {
 			err = archiveErr
 		}
@@ -78,26 +78,25 @@ func (r *replayer) isNextOpRecycled() bool {
 }
 
 func (r *replayer) loadLatestArchivedBase(op uint64) error {
-	listing, err := r.feed.archive.list()
+	stored, readErr, err := r.feed.Archive.ListCoverage()
 	if err != nil {
 		return err
 	}
-	stored := r.feed.getLocalCoverage().join(listing.coverage)
 	err = r.loadLatestBase(stored, op)
-	if bases := stored.findBases(op); errors.Is(err, storage.ErrCorrupt) && len(bases) > 0 {
-		r.feed.archive.corruptBases.addRange(catalog.OpRange{FirstOp: bases[0].op, LastOp: bases[len(bases)-1].op})
+	if bases := stored.FindBases(op); errors.Is(err, storage.ErrCorrupt) && len(bases) > 0 {
+		r.feed.Archive.RecordCorruptBases(catalog.OpRange{FirstOp: bases[0].Op, LastOp: bases[len(bases)-1].Op})
 	}
-	if errors.Is(err, storage.ErrNotRetained) && listing.readErr != nil {
-		return listing.readErr
+	if errors.Is(err, storage.ErrNotRetained) && readErr != nil {
+		return readErr
 	}
 	return err
 }
 
 // loadLatestBase skips the bases that are damaged, unreadable or have been released meanwhile.
-func (r *replayer) loadLatestBase(stored coverage, op uint64) error {
+func (r *replayer) loadLatestBase(stored archive.Coverage, op uint64) error {
 	var readErr error
 	failure := fmt.Errorf("op %d is %w: the changes start at op %d", op, storage.ErrNotRetained, r.feed.findOldestOp())
-	for _, base := range slices.Backward(stored.findBases(op)) {
+	for _, base := range slices.Backward(stored.FindBases(op)) {
 		state, err := r.feed.options.NewState()
 		if err != nil {
 			return fmt.Errorf("%w: a replay needs a second copy of the state: %w", ErrBusy, err)
@@ -115,21 +114,21 @@ func (r *replayer) loadLatestBase(stored coverage, op uint64) error {
 		if archive.IsReadFailure(err) {
 			readErr = err
 		}
-		if errors.Is(err, storage.ErrCorrupt) && base.manifest != nil {
-			err = errors.Join(err, r.feed.options.Source.Storage.Checkpoints.Release(base.manifest))
+		if errors.Is(err, storage.ErrCorrupt) && base.Manifest != nil {
+			err = errors.Join(err, r.feed.options.Source.Storage.Checkpoints.Release(base.Manifest))
 		}
-		failure = errors.Join(failure, fmt.Errorf("load the state after op %d: %w", base.op, err))
+		failure = errors.Join(failure, fmt.Errorf("load the state after op %d: %w", base.Op, err))
 	}
 	return cmp.Or(readErr, failure)
 }
 
-func (r *replayer) loadBase(base replayBase) (err error) {
+func (r *replayer) loadBase(base archive.ReplayBase) (err error) {
 	if err := arraystore.CheckAddressSpace(reservedAddressSpaceBytes); err != nil {
 		return fmt.Errorf("%w of address space: %w", ErrBusy, err)
 	}
-	checkpoints, manifest := r.feed.options.Source.Storage.Checkpoints, base.manifest
-	if base.archived != nil {
-		if manifest, err = base.archived.ReadManifest(base.archived.Store); err != nil {
+	checkpoints, manifest := r.feed.options.Source.Storage.Checkpoints, base.Manifest
+	if base.Archived != nil {
+		if manifest, err = base.Archived.ReadManifest(base.Archived.Store); err != nil {
 			return err
 		}
 	}
@@ -145,8 +144,8 @@ func (r *replayer) loadBase(base replayBase) (err error) {
 	switch {
 	case manifest == nil:
 		return nil
-	case base.archived != nil:
-		err = base.archived.Load(base.archived.Store, manifest, r.loadChunk)
+	case base.Archived != nil:
+		err = base.Archived.Load(base.Archived.Store, manifest, r.loadChunk)
 	default:
 		err = checkpoints.Load(manifest, r.loadChunk)
 	}
@@ -201,7 +200,7 @@ func (r *replayer) applyNext(isRecording bool) (isApplied bool, err error) {
 			r.state.ApplyRestore(lineage.FindHistoryID(r.state.Head.Op, wire.HistoryID{}))
 			return true, nil
 		}
-		if r.feed.GetLineage().IsRestoreOp(r.state.Head.Op + 1) { // This restore has changed no state.
+		if r.feed.Archive.GetLineage().IsRestoreOp(r.state.Head.Op + 1) { // This restore has changed no state.
 			r.state.Head = replay.NewRestoreHeader(r.state.Head, false)
 			return true, nil
 		}
@@ -232,7 +231,7 @@ func (f *Feed) readPrepares(firstOp uint64) ([]*wire.Prepare, error) {
 			return prepares, nil
 		}
 	}
-	prepares, archiveErr := f.archive.readPrepares(firstOp)
+	prepares, archiveErr := f.Archive.ReadPrepares(firstOp)
 	switch {
 	case archiveErr == nil:
 		return prepares, nil

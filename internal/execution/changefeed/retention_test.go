@@ -18,19 +18,9 @@ import (
 	"github.com/palomar-seats/packlog/internal/testsupport/storetest"
 )
 
-// commitCheckpoints logs checkpointCount intervals of 10 prepares, with the background work after each.
-func (f *fixture) commitCheckpoints(checkpointCount int) {
-	for range checkpointCount {
-		f.commitPrepares(10)
-		f.writeCheckpoint()
-		f.feed.Maintain()
-		f.feed.MaintainArchive()
-	}
-}
-
 func (f *fixture) requireNotRetained(op uint64) {
 	f.t.Helper()
-	if _, err := f.readToEnd(strconv.FormatUint(op, 10)); !errors.Is(err, storage.ErrNotRetained) {
+	if _, err := f.ReadToEnd(strconv.FormatUint(op, 10)); !errors.Is(err, storage.ErrNotRetained) {
 		f.t.Fatalf("error for op %d is %v, expected %v", op, err, storage.ErrNotRetained)
 	}
 }
@@ -39,12 +29,12 @@ func TestRetainedLogIsServedWithoutARecordingAndWithinTheDiskBound(t *testing.T)
 	const retentionBytes = 2 << 20
 	f := newFixture(t, 1, retentionBytes)
 	for round, checkedCount := 0, 0; checkedCount < 200; round++ {
-		f.commitCheckpoints(1)
+		f.CommitCheckpoints(1)
 		if round%7 == 0 {
-			f.restartAfterPowerLoss()
+			f.RestartAfterPowerLoss()
 			f.feed.Maintain()
 		}
-		f.commitPrepares(5) // Without goroutines, the log shrinks only when it starts a segment.
+		f.CommitPrepares(5) // Without goroutines, the log shrinks only when it starts a segment.
 		log := f.Source.Storage.Log
 		if log.GetOldestOp() == 1 {
 			continue
@@ -64,7 +54,7 @@ func TestRetainedLogIsServedWithoutARecordingAndWithinTheDiskBound(t *testing.T)
 	if names := f.listChangeFiles(); len(names) > 0 {
 		t.Fatalf("changes were recorded without a consumer: %v", names)
 	}
-	f.requireStream(f.feed.GetOldestOp())
+	f.RequireStream(f.feed.GetOldestOp())
 	f.requireNotRetained(f.feed.GetOldestOp() - 1)
 }
 
@@ -74,14 +64,14 @@ func TestArchivedOpsAreServed(t *testing.T) {
 	f.feed.RegisterConsumer()
 	var checkpoints []storage.ArchivedCheckpoint
 	for len(checkpoints) < 2 {
-		f.commitCheckpoints(5)
+		f.CommitCheckpoints(5)
 		checkpoints, _ = storage.ListArchivedCheckpoints(objectstore.NewDirectory(archive))
 	}
-	f.restartAfterPowerLoss()
+	f.RestartAfterPowerLoss()
 	if oldestOp := f.feed.GetOldestOp(); oldestOp != 1 {
 		t.Fatalf("GetOldestOp() = %d, expected 1", oldestOp)
 	}
-	f.requireStream(1)
+	f.RequireStream(1)
 
 	// After the operator has deleted the oldest files, a replay starts at an archived checkpoint.
 	files, err := storage.ListArchive(objectstore.NewDirectory(archive))
@@ -91,41 +81,41 @@ func TestArchivedOpsAreServed(t *testing.T) {
 	if oldestOp := f.feed.GetOldestOp(); oldestOp != checkpoints[0].Op+1 {
 		t.Fatalf("GetOldestOp() = %d, expected the op after the archived checkpoint at %d", oldestOp, checkpoints[0].Op)
 	}
-	f.requireStream(checkpoints[0].Op + 1)
+	f.RequireStream(checkpoints[0].Op + 1)
 
 	// A damaged checkpoint is replaced by the one before it.
 	file, err := archive.Open(checkpoints[1].GetName(), false)
 	require.NoError(t, err)
 	require.NoError(t, file.Write(bytes.Repeat([]byte{1}, 512), 2048))
-	f.requireStream(checkpoints[1].Op + 1)
+	f.RequireStream(checkpoints[1].Op + 1)
 }
 
 func TestArchiveOfAPeerFillsAGap(t *testing.T) {
 	archive, peerArchive := vfs.NewMemoryFileSystem(512, 1), vfs.NewMemoryFileSystem(512, 2)
 	f, peer := newArchivingFixture(t, 1, 64<<10, archive), newArchivingFixture(t, 1, 64<<10, peerArchive)
-	f.commitCheckpoints(20)
-	peer.commitCheckpoints(20)
+	f.CommitCheckpoints(20)
+	peer.CommitCheckpoints(20)
 	files, err := storage.ListArchive(objectstore.NewDirectory(archive))
 	require.NoError(t, err)
 	require.NoError(t, archive.Remove(files[0].GetName()))
 	f.requireNotRetained(1)
 	f.feed.options.PeerArchives = storetest.NewStores(peerArchive)
-	f.requireStream(1)
+	f.RequireStream(1)
 }
 
 func TestFullDiskRefusesOneCheckpointAndThenReleasesTheRetainedOnes(t *testing.T) {
 	f := newFixture(t, 1, 2<<20)
 	checkpoints := f.Source.Storage.Checkpoints
 	for len(checkpoints.GetRetained()) == 0 {
-		f.commitCheckpoints(1)
+		f.CommitCheckpoints(1)
 	}
 	f.feed.RegisterConsumer()
-	f.commitPrepares(10)
+	f.CommitPrepares(10)
 	f.FileSystem.SetCapacity(1)
 	if err := f.feed.FlushChanges(); !errors.Is(err, vfs.ErrNoSpace) {
 		t.Fatalf("the first error is %v, expected %v", err, vfs.ErrNoSpace)
 	}
-	f.flushChanges()
+	f.FlushChanges()
 	if status := f.feed.GetStatus(); status.Error == "" {
 		t.Fatal("the status has no error")
 	}
@@ -147,20 +137,20 @@ func TestFullDiskRefusesOneCheckpointAndThenReleasesTheRetainedOnes(t *testing.T
 
 func TestReplayRespectsTheAvailableMemory(t *testing.T) {
 	f := newFixture(t, 1, 1<<30)
-	f.commitCheckpoints(2)
+	f.CommitCheckpoints(2)
 	f.availableMemoryBytes = reservedMemoryBytes
 	for _, from := range []string{"1", changestream.FromSnapshot} {
-		_, err := f.readToEnd(from)
+		_, err := f.ReadToEnd(from)
 		if !errors.Is(err, ErrBusy) || !strings.Contains(err.Error(), "cgroup has 256 MiB") {
 			t.Fatalf("error from %s is %v, expected one about the memory", from, err)
 		}
 	}
-	f.commitPrepares(5)
-	f.requireStream(21) // Recorded changes need no replay.
+	f.CommitPrepares(5)
+	f.RequireStream(21) // Recorded changes need no replay.
 
 	f = newFixture(t, 1, 1<<30)
 	for f.Source.Storage.Log.GetStatus().Bytes < 3*memoryCheckBytes {
-		f.commitPrepares(100)
+		f.CommitPrepares(100)
 	}
 	cursor, err := f.feed.OpenCursor("1", "")
 	require.NoError(t, err)
@@ -175,13 +165,13 @@ func TestReplayRespectsTheAvailableMemory(t *testing.T) {
 
 func TestSnapshotAtAnEarlierOpIsTheSame(t *testing.T) {
 	f := newFixture(t, 1, 1<<30)
-	f.commitCheckpoints(4)
-	expected, err := f.readToEnd(changestream.FromSnapshot)
+	f.CommitCheckpoints(4)
+	expected, err := f.ReadToEnd(changestream.FromSnapshot)
 	require.NoError(t, err)
-	f.commitCheckpoints(2)
-	actual, err := f.readToEnd(changestream.FromSnapshotAtPrefix + "40")
+	f.CommitCheckpoints(2)
+	actual, err := f.ReadToEnd(changestream.FromSnapshotAtPrefix + "40")
 	require.NoError(t, err)
-	if !bytes.Equal(actual, slices.Concat(expected, bytes.Join(f.expected[40:], nil))) {
+	if !bytes.Equal(actual, slices.Concat(expected, bytes.Join(f.Expected[40:], nil))) {
 		t.Fatal("the stream is not the snapshot after op 40 and the later changes")
 	}
 }
@@ -191,15 +181,15 @@ func TestStoppedConsumerIsReportedBeforeItsOffsetIsLost(t *testing.T) {
 		f := newFixture(t, 1, retentionBytes)
 		f.feed.RegisterConsumer()
 		for f.Source.Storage.Log.GetOldestOp() == 1 {
-			f.commitCheckpoints(1)
+			f.CommitCheckpoints(1)
 		}
 		nextOp := f.State.Head.Op + 1
 		require.NoError(t, f.feed.ReportConsumer("", "billing", nextOp))
 		f.feed.Maintain()
-		f.restartAfterPowerLoss()
+		f.RestartAfterPowerLoss()
 		var percents []uint64
 		for {
-			f.now = f.now.Add(10 * time.Second)
+			f.Now = f.Now.Add(10 * time.Second)
 			consumer := f.feed.GetStatus().Consumers[0]
 			if consumer.IsLost {
 				break
@@ -210,7 +200,7 @@ func TestStoppedConsumerIsReportedBeforeItsOffsetIsLost(t *testing.T) {
 				t.Fatalf("the status is %+v, expected a lag of %d ops", consumer, expected)
 			}
 			percents = append(percents, consumer.RetentionUsedPercent)
-			f.commitCheckpoints(1)
+			f.CommitCheckpoints(1)
 		}
 		f.requireNotRetained(nextOp)
 		alertIndex := slices.IndexFunc(percents, func(percent uint64) bool { return percent >= 50 })
@@ -234,7 +224,7 @@ func TestNamedConsumersAreLimitedAndForgotten(t *testing.T) {
 		if existed, err := f.feed.ForgetConsumer("consumer-7"); existed != expected || err != nil {
 			t.Fatalf("ForgetConsumer() = %t, %v, expected %t", existed, err, expected)
 		}
-		f.restartAfterPowerLoss()
+		f.RestartAfterPowerLoss()
 	}
 	require.NoError(t, f.feed.ReportConsumer("", "another", 1))
 }
@@ -242,7 +232,7 @@ func TestNamedConsumersAreLimitedAndForgotten(t *testing.T) {
 func TestConsumerOfArchivedOpsHasItsShareOfTheRetention(t *testing.T) {
 	f := newArchivingFixture(t, 1, 512<<10, vfs.NewMemoryFileSystem(512, 1))
 	const nextOp = 2
-	f.recycleOp(nextOp, true)
+	f.RecycleOp(nextOp, true)
 	lagSeconds := f.State.Head.Op - nextOp // The fixture logs one prepare per second.
 	require.NoError(t, f.feed.ReportConsumer("", "billing", nextOp))
 	f.feed.Maintain()

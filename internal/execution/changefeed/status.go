@@ -1,7 +1,6 @@
 package changefeed
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -16,14 +15,10 @@ const lostPercent = 100
 func (f *Feed) GetStatus() changestream.FeedStatus {
 	completed := f.getCompleted()
 	f.encodePublished()
-	status := changestream.FeedStatus{OldestOp: f.findOldestOp(), Stores: f.getStoreStatuses()}
-	status.MissingRanges, status.IsArchiveUnlisted = f.findMissingRanges()
-	if err := cmp.Or(f.checkArchiveIsSet(), f.catalogError.get(), f.checkArchiveIsRecorded()); err != nil {
-		status.CatalogError = err.Error()
-	}
-	err := errors.Join(f.writer.lastError.get(), f.archive.lastError.get(), f.archive.retention.lastError.get(),
-		f.consumers.lastError.get())
-	if err != nil {
+	oldestOp := f.findOldestOp()
+	status, archiveErr := f.Archive.GetStatus()
+	status.OldestOp = oldestOp
+	if err := errors.Join(f.writer.lastError.Get(), archiveErr, f.consumers.lastError.Get()); err != nil {
 		status.Error = err.Error()
 	}
 	for _, record := range f.consumers.list() {
@@ -43,9 +38,7 @@ func (f *Feed) GetStatus() changestream.FeedStatus {
 				min(100*consumer.LagSeconds/retention, lostPercent-1))
 		}
 		// Until the archive is listed, an offset that only the archive has would look lost.
-		listing := f.archive.getListing()
-		isListed := !f.options.hasArchive() || !listing.time.IsZero() && listing.readErr == nil
-		if neededOp < status.OldestOp && isListed {
+		if neededOp < status.OldestOp && f.Archive.IsListed() {
 			consumer.RetentionUsedPercent, consumer.IsLost = lostPercent, true
 		}
 		status.Consumers = append(status.Consumers, consumer)
@@ -55,7 +48,7 @@ func (f *Feed) GetStatus() changestream.FeedStatus {
 
 // computeRetentionUsedPercent returns how full the source is that keeps op longest, at most lostPercent-1.
 func (f *Feed) computeRetentionUsedPercent(op uint64) uint64 {
-	if archived := f.archive.getListing().coverage; len(archived.ranges) > 0 && op >= archived.getOldestOp() {
+	if archived := f.Archive.GetListedCoverage(); len(archived.Ranges) > 0 && op >= archived.GetOldestOp() {
 		return 0
 	}
 	percent := int64(lostPercent - 1)
@@ -70,12 +63,12 @@ func (f *Feed) computeRetentionUsedPercent(op uint64) uint64 {
 	// Only retained checkpoints count as replay bases: the next checkpoint deletes any other.
 	store := f.options.Source.Storage
 	retained := store.Checkpoints.GetRetained()
-	for _, base := range f.getLocalCoverage().findBases(op) {
-		if store.Log.KeepsUnarchivedOps() && !f.options.hasArchive() {
+	for _, base := range f.Archive.GetLocalCoverage().FindBases(op) {
+		if store.Log.KeepsUnarchivedOps() && !f.options.HasArchive() {
 			return 0 // That log is never recycled, and keeps its oldest base.
 		}
-		if base.manifest == nil || slices.Contains(retained, base.manifest) {
-			percent = min(percent, 100*store.Log.GetBytesFrom(base.op+1)/f.bases.getMinLogBytes())
+		if base.Manifest == nil || slices.Contains(retained, base.Manifest) {
+			percent = min(percent, 100*store.Log.GetBytesFrom(base.Op+1)/f.bases.getMinLogBytes())
 		}
 	}
 	return uint64(percent)
@@ -90,18 +83,6 @@ func (f *Feed) findTimestamp(op uint64) (timestamp int64, exists bool) {
 	}
 	prepares, err := f.options.Source.Storage.Log.Read(op, op, 0)
 	if err != nil {
-		return 0, false
-	}
-	return prepares[0].GetCalendarTime(), true
-}
-
-// findArchivedTimestamp is findTimestamp for an op that the log has recycled. A stalled store blocks it.
-func (f *Feed) findArchivedTimestamp(op uint64) (timestamp int64, exists bool) {
-	if op >= f.options.Source.Storage.Log.GetOldestOp() {
-		return 0, false
-	}
-	prepares, _ := f.archive.getListing().readPrepares(op) // The consumer's stream reports the error.
-	if len(prepares) == 0 {
 		return 0, false
 	}
 	return prepares[0].GetCalendarTime(), true

@@ -16,7 +16,7 @@ import (
 )
 
 func (f *fixture) findWrongChanges() error {
-	if actual, _ := f.readToEnd("1"); !bytes.HasPrefix(bytes.Join(f.expected, nil), actual) {
+	if actual, _ := f.ReadToEnd("1"); !bytes.HasPrefix(bytes.Join(f.Expected, nil), actual) {
 		return errors.New("the stream has changes that no majority has computed")
 	}
 	return nil
@@ -47,7 +47,7 @@ func TestKnownBugNoMajorityChecksTheChangesOfRulesVersion3(t *testing.T) {
 	findWrongChanges := func(version wire.RulesVersion) error {
 		f := newFixture(t, 1, 1<<30)
 		f.CompleteHeader = func(header *wire.PrepareHeader) { header.RulesVersion = version }
-		f.commitPrepares(30)
+		f.CommitPrepares(30)
 		f.feed.LimitChanges(&f.State.Head, f.State.Executor.GetResultsDigest())
 		application := *f.Source.Application
 		application.NewStateMachine = func(s *statestore.Store, l packlog.Limits) (packlog.StateMachine, error) {
@@ -74,15 +74,15 @@ func TestKnownBugLiveChangesOfRulesVersion3AreUnchecked(t *testing.T) {
 		damaged.Executor.SetChangeRecording(true)
 		hasOmittedChanges := false
 		for index := range 30 {
-			f.commitPrepares(1)
+			f.CommitPrepares(1)
 			require.NoError(t, damaged.Apply(f.Prepares[index]))
 			changes := damaged.Executor.SwapChanges(executor.Changes{})
-			hasOmittedChanges = hasOmittedChanges || !bytes.Equal(changes.Records, f.lastChanges.Records)
+			hasOmittedChanges = hasOmittedChanges || !bytes.Equal(changes.Records, f.LastChanges.Records)
 		}
 		if !hasOmittedChanges {
 			t.Fatal("the damaged execution has omitted no change")
 		}
-		if damaged.Executor.GetResultsDigest() == f.reference.Executor.GetResultsDigest() {
+		if damaged.Executor.GetResultsDigest() == f.Reference.Executor.GetResultsDigest() {
 			return errors.New("an execution that omits changes has the results digest of an intact one")
 		}
 		return nil

@@ -16,7 +16,7 @@ func TestRestartRecordsWithheldChangesAgain(t *testing.T) {
 		}
 	}
 	f.feed.ProlongRecording()
-	f.commitPrepares(20)
+	f.CommitPrepares(20)
 	f.feed.LimitChanges(&f.Prepares[0].PrepareHeader, 0)
 	f.feed.Maintain()
 	requireStoredUntil(1)
@@ -26,7 +26,7 @@ func TestRestartRecordsWithheldChangesAgain(t *testing.T) {
 	f.feed.LimitChanges(&f.Prepares[agreedOp-1].PrepareHeader, 0)
 	f.feed.Close()
 
-	f.restartAfterPowerLoss()
+	f.RestartAfterPowerLoss()
 	requireStoredUntil(agreedOp)
-	f.requireStream(1)
+	f.RequireStream(1)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/palomar-seats/packlog/internal/platform/lasterror"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
@@ -14,7 +15,7 @@ type writerState struct {
 	buffer []byte
 	// hasRefusedCheckpoint is set from when FlushChanges has failed until a sync succeeds.
 	hasRefusedCheckpoint bool
-	lastError            sharedError
+	lastError            lasterror.Value
 }
 
 // FlushChanges implements replica.ChangeRecorder. An error fails only one call in a row: refusing every
@@ -62,7 +63,7 @@ func (f *Feed) writePages(shouldSync bool) error {
 	case err != nil && !errors.Is(err, vfs.ErrNoSpace):
 		f.files.discardUnsyncedPages()
 	}
-	return writer.lastError.set(err)
+	return writer.lastError.Set(err)
 }
 
 // copyPagesToFiles ends at lastOp, or at the ops that are cached when it begins, however fast later ones arrive.

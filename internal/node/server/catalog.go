@@ -15,7 +15,7 @@ func newPeerAdminClient(options *ReplicaNodeOptions) *admin.Client {
 	return admin.NewClient(options.Cluster.GetCurrent(), options.Credentials.NewMonitorClient())
 }
 
-// proposeCatalogEdit is changefeed.Options.ProposeEdit.
+// proposeCatalogEdit is archive.Options.ProposeEdit.
 func (h *replicaHost) proposeCatalogEdit(ctx context.Context, edit *catalog.Edit) error {
 	client := newPeerAdminClient(&h.options)
 	defer client.Close()

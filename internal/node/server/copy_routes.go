@@ -10,7 +10,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/execution/changefeed"
+	"github.com/palomar-seats/packlog/internal/archive"
 	"github.com/palomar-seats/packlog/internal/node/admin"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
@@ -36,12 +36,12 @@ func addCopyRoutes(handler *admin.Handler, node *ReplicaNode) {
 	handler.AddReplicaRoute("GET "+changestream.ArchiveObjectPath, node.newCopyHandler(readArchivedObject))
 }
 
-func (n *ReplicaNode) newCopyHandler(getBody func(*changefeed.Feed, *http.Request) ([]byte, error)) http.HandlerFunc {
+func (n *ReplicaNode) newCopyHandler(getBody func(*archive.Manager, *http.Request) ([]byte, error)) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		var body []byte
 		host, err := n.getHost()
 		if err == nil {
-			body, err = getBody(host.feed, request)
+			body, err = getBody(host.feed.Archive, request)
 		}
 		switch {
 		case errors.Is(err, errInvalidCopyRequest):
@@ -62,27 +62,27 @@ func (n *ReplicaNode) newCopyHandler(getBody func(*changefeed.Feed, *http.Reques
 	}
 }
 
-func checkCopies(feed *changefeed.Feed, request *http.Request) ([]byte, error) {
+func checkCopies(manager *archive.Manager, request *http.Request) ([]byte, error) {
 	var query changestream.CopyQuery
 	if err := json.NewDecoder(io.LimitReader(request.Body, maxCopyQuerySize)).Decode(&query); err != nil {
 		return nil, fmt.Errorf("%w: %w", errInvalidCopyRequest, err)
 	}
-	report, err := feed.CheckCopies(request.Context(), query)
+	report, err := manager.CheckCopies(request.Context(), query)
 	if err != nil {
 		return nil, err
 	}
 	return json.Marshal(report)
 }
 
-func listArchivedLog(feed *changefeed.Feed, _ *http.Request) ([]byte, error) {
-	index, err := feed.ListArchivedLog()
+func listArchivedLog(manager *archive.Manager, _ *http.Request) ([]byte, error) {
+	index, err := manager.ListArchivedLog()
 	if err != nil {
 		return nil, err
 	}
 	return json.Marshal(index)
 }
 
-func readArchivedObject(feed *changefeed.Feed, request *http.Request) ([]byte, error) {
+func readArchivedObject(manager *archive.Manager, request *http.Request) ([]byte, error) {
 	query := request.URL.Query()
 	offset, offsetErr := strconv.ParseUint(query.Get("offset"), 10, 62)
 	size, sizeErr := strconv.Atoi(query.Get("size"))
@@ -91,14 +91,14 @@ func readArchivedObject(feed *changefeed.Feed, request *http.Request) ([]byte, e
 		return nil, fmt.Errorf("%w: offset is %.30q and size %.30q, expected a size of at most %d",
 			errInvalidCopyRequest, query.Get("offset"), query.Get("size"), maxObjectPartSize)
 	}
-	return feed.ReadArchivedObject(query.Get("store"), query.Get("name"), int64(offset), size)
+	return manager.ReadArchivedObject(query.Get("store"), query.Get("name"), int64(offset), size)
 }
 
-// connectArchivePeers is a changefeed.PeerConnector. The replicas of the own region come first.
-func (h *replicaHost) connectArchivePeers() (peers []changefeed.ArchivePeer, disconnect func()) {
+// connectArchivePeers is a archive.PeerConnector. The replicas of the own region come first.
+func (h *replicaHost) connectArchivePeers() (peers []archive.Peer, disconnect func()) {
 	client := newPeerAdminClient(&h.options)
 	cluster := client.GetCluster()
-	var distantPeers []changefeed.ArchivePeer
+	var distantPeers []archive.Peer
 	for index, node := range cluster.IterateReplicas {
 		switch peer := (admin.ArchivePeer{Client: client, NodeID: config.NewReplicaID(index)}); {
 		case index == h.options.Index:

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/archive"
 	"github.com/palomar-seats/packlog/internal/archive/backup"
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
 	"github.com/palomar-seats/packlog/internal/execution/changefeed"
@@ -48,13 +49,12 @@ func (h *replicaHost) openFeed(stateExecutor *executor.Executor) (err error) {
 			return firstOp, lastOp, err
 		},
 	}
-	options := changefeed.Options{
-		Source: h.history, FileSystem: h.options.FileSystem, RetentionBytes: int64(cluster.RetentionBytes),
+	options := archive.Options{
+		Source: h.history, FileSystem: h.options.FileSystem,
 		Executor: stateExecutor, Logger: h.options.Logger, KeepsDataInLog: h.options.Application.KeepsDataInLog,
 		Archives: h.options.Archives, ArchiveBytesPerSecond: archivedCheckpointBytesPerSecond,
 		ProposeEdit: h.proposeCatalogEdit, ArchiveRetention: time.Duration(cluster.ArchiveRetention),
 		ConnectPeers:      h.connectArchivePeers,
-		HasCredential:     h.options.Credentials.HasCredential,
 		RequestCheckpoint: func() { _ = h.callCore(func(core *replica.Replica) { core.RequestCheckpoint() }) },
 	}
 	for index := range cluster.Replicas {
@@ -62,7 +62,10 @@ func (h *replicaHost) openFeed(stateExecutor *executor.Executor) (err error) {
 			options.PeerArchives = append(options.PeerArchives, objectstore.Open(directory))
 		}
 	}
-	h.feed, err = changefeed.Open(options)
+	h.feed, err = changefeed.Open(changefeed.Options{
+		Options: options, RetentionBytes: int64(cluster.RetentionBytes),
+		HasCredential: h.options.Credentials.HasCredential,
+	})
 	return err
 }
 
@@ -147,7 +150,7 @@ func (h *replicaHost) serveFeedStatus(request *http.Request, output io.Writer) e
 	status.Op = h.feed.RegisterConsumer()
 	h.feed.DescribeOldest(&status)
 	if request.URL.Query().Has(changestream.LineageParameter) {
-		status.Lineage = h.feed.GetLineage()
+		status.Lineage = h.feed.Archive.GetLineage()
 	} else if len(status.EarlierRanges) > 0 && len(h.feed.GetStatus().MissingRanges) > 0 {
 		return fmt.Errorf("%w: it would not notice that ops before %d may be missing", errConsumerTooOld,
 			status.OldestOp)

@@ -99,7 +99,7 @@ func openReplicaHost(options ReplicaNodeOptions) (_ *replicaHost, err error) {
 		return nil, err
 	}
 	h.feed.Start()
-	h.feed.StartRefill()
+	h.feed.Archive.StartRefill()
 	h.loop.SetIterationHook(h.runIteration)
 	node := cluster.Replicas[options.Index]
 	_, err = h.loop.Listen(node.GetListenAddress(node.PeerAddress), eventloop.ListenOptions{

@@ -92,9 +92,9 @@ func (s replicaState) readMachine(
 // GetHistoryID implements packlog.StateReader.
 func (s replicaState) GetHistoryID() [16]byte { return s.host.storage.GetHistoryID() }
 
-// GetLineageRange is changefeed.Feed.GetLineageRange, for the event log. It adds the histories that forks have ended.
+// GetLineageRange is archive.Manager.GetLineageRange, for the event log. It adds the histories that forks have ended.
 func (s replicaState) GetLineageRange() (lineage changestream.Lineage, firstKnownOp uint64) {
-	lineage, firstKnownOp = s.host.feed.GetLineageRange()
+	lineage, firstKnownOp = s.host.feed.Archive.GetLineageRange()
 	lineage = slices.Concat(lineage, s.host.getForkedHistories())
 	slices.SortStableFunc(lineage, func(a, b changestream.EarlierHistory) int {
 		return cmp.Compare(b.LastOp, a.LastOp)
@@ -102,9 +102,9 @@ func (s replicaState) GetLineageRange() (lineage changestream.Lineage, firstKnow
 	return lineage, firstKnownOp
 }
 
-// FindFirstProvenOp is changefeed.Feed.FindFirstProvenOp. Version 0.3 cannot restore an op of rules version 4.
+// FindFirstProvenOp is archive.Manager.FindFirstProvenOp. Version 0.3 cannot restore an op of rules version 4.
 func (s replicaState) FindFirstProvenOp() uint64 {
-	op := s.host.feed.FindFirstProvenOp() // It is read first, since a new listing can lower it.
+	op := s.host.feed.Archive.FindFirstProvenOp() // It is read first, since a new listing can lower it.
 	lineage, _ := s.GetLineageRange()
 	return limitFirstProvenOp(op, s.host.systemState.Load().FormatOp, lineage.FindHistoryID(0, s.GetHistoryID()))
 }
