@@ -1,8 +1,12 @@
 # Journal
 
 Each entry records one problem as it stood then: the options, the measurements and what failed. Where entries disagree, the
-[manual](../docs/README.md) describes the present. This index has the main design decisions; the other entries are mostly bug
-reports, measurements and checks.
+[manual](../docs/README.md) describes the present. This directory has the design decisions, and this index lists all of them.
+[`bugs/`](bugs) has the bug reports, and [`checks/`](checks) the reviews, trials and measurements of releases. Numbers are unique across the three.
+
+## Where the time goes
+
+[The tour of 0.6 on one machine](checks/7021-where-the-time-goes.md)
 
 ## Replication
 
@@ -21,7 +25,16 @@ reports, measurements and checks.
 [a standby region](4000-standby-region.md),
 [system ops](2000-system-ops.md),
 [fan-out](006-pack-fan-out.md),
-[forwarding](188-pack-forwarding.md)
+[forwarding](188-pack-forwarding.md),
+[congestion control](003-congestion-control.md),
+[latency of a replica](005-replica-latency.md),
+[packet rate](007-packet-rate.md),
+[a primary without gateways](112-primary-without-gateways.md) (superseded by [188](188-pack-forwarding.md)),
+[progress of forwarded packs](270-progress-of-forwarded-packs.md),
+[keep-alives](187-link-keep-alive.md),
+[components of a replica](445-components-of-a-replica.md),
+[options for the bugs of forks](7108-options-for-the-open-fork-bugs.md),
+[a lease from the standbys, which failed](8109-lease-from-the-standbys.md)
 
 ## Failover
 
@@ -30,11 +43,17 @@ reports, measurements and checks.
 [slow backups](209-slow-backups.md),
 [one health state](446-one-health-state.md),
 [catching up](251-catching-up-under-load.md),
-[catching up in execution](3020-catching-up-in-execution.md)
+[catching up in execution](3020-catching-up-in-execution.md),
+[avoiding rollbacks](207-avoiding-rollbacks.md),
+[packet loss between nodes](208-packet-loss-between-nodes.md),
+[between machines](460-loss-between-machines.md),
+[probation](267-probation.md),
+[stalls](421-stalls.md),
+[the spool](961-spooled-catch-up.md)
 
 ## Time
 
-[Logged time](111-logged-time.md),
+[Logged time](111-logged-time.md) (superseded by [186](186-elapsed-time.md)),
 [elapsed time](186-elapsed-time.md),
 [long gaps](250-clock-bounds-and-long-gaps.md),
 [clock checks](2070-every-replica-checks-its-clock.md),
@@ -54,14 +73,27 @@ reports, measurements and checks.
 [the cost of named seats](checks/4071-cost-of-named-seats.md),
 [the admission stage](123-admission-stage.md),
 [snapshots](032-snapshots.md),
-[work budget](231-request-work-budget.md)
+[work budget](231-request-work-budget.md),
+[prefetching](022-inventory-prefetch.md),
+[its speed](033-execution-speed.md),
+[the cost of a request](155-request-cost.md) (superseded by [231](231-request-work-budget.md)),
+[apply on the tour](2221-apply-on-the-tour.md),
+[attempts at it](2231-apply-on-the-tour.md),
+[limits of pipelined clients](125-pipelined-limits.md),
+[as deployed](212-pipelined-rate.md),
+[with one uplink](315-pipelined-rate.md),
+[with background writes](412-pipelined-rate.md)
 
 ## Sessions and keys
 
 [Storage](034-session-storage.md),
 [writes without a key](163-http-writes-without-a-key.md),
 [deadlines](240-write-deadlines.md),
-[one pool of keys](2260-one-pool-of-keys.md)
+[one pool of keys](2260-one-pool-of-keys.md),
+[full tables](162-full-session-and-key-tables.md) (superseded by [2260](2260-one-pool-of-keys.md)),
+[key reserves](241-key-reserves.md) (superseded by [2260](2260-one-pool-of-keys.md)),
+[session buckets](242-session-buckets.md),
+[dated requests, which failed](8306-dated-requests.md)
 
 ## Log and checkpoints
 
@@ -80,7 +112,12 @@ reports, measurements and checks.
 [faults at the peak](5180-faults-at-the-peak.md),
 [confirmed checkpoints](2051-confirmed-checkpoints.md),
 [a log that blocks its state transfer](5020-log-that-blocks-its-state-transfer.md),
-[catalog](2030-catalog.md)
+[catalog](2030-catalog.md),
+[writes from huge pages](124-huge-page-writes.md),
+[durable writes](170-durable-writes.md),
+[retention per disk](173-retention-per-disk.md),
+[the preallocator](312-preallocator.md),
+[packages](442-storage-packages.md)
 
 ## Archive and feed
 
@@ -97,7 +134,15 @@ reports, measurements and checks.
 [a review of discards and restores](checks/5240-review-of-discards-and-restores.md),
 [lost log files](3101-lost-log-files.md),
 [restore rate](3102-restore-rate.md),
-[S3](2400-s3-stores.md)
+[S3](2400-s3-stores.md),
+[memory of replays](113-replay-memory.md),
+[replay bases](175-replay-bases.md),
+[delivery at the commit](177-delivery-at-commit.md),
+[the feed between machines](303-feed-between-machines.md),
+[refills](6300-stores-are-refilled.md),
+[removals](6301-one-guard-of-removals.md),
+[the scrub](6308-scrub.md),
+[calls in another process](7607-archive-calls-in-another-process.md)
 
 ## Gateways
 
@@ -111,7 +156,22 @@ reports, measurements and checks.
 [fair scheduler](2340-fair-scheduler.md),
 [its target](3080-shorter-queue-in-a-flood.md),
 [the HTTP pacer](3081-http-pacer.md),
-[whole runs of the floods](checks/5080-acceptance-of-the-floods.md)
+[whole runs of the floods](checks/5080-acceptance-of-the-floods.md),
+[packing against a timer](009-packing-policy.md),
+[CPU time](052-gateway-cpu.md),
+[the highest rate](293-gateway-rate.md),
+[a gateway that cannot send](054-gateway-that-cannot-send.md),
+[seat prediction](122-seat-prediction.md),
+[the first pack interval](194-pack-interval.md) (superseded by [301](301-pack-interval.md)),
+[background writes](410-background-writes.md),
+[the gain of each mechanism](422-mechanisms-of-the-request-path.md),
+[parts that stay](414-parts-that-stay.md),
+[overload](141-overload.md),
+[handshakes in an overload](144-handshake-overload.md),
+[handshakes on the loop](292-handshakes-on-the-loop.md),
+[confirms in an overload](245-confirms-in-an-overload.md),
+[a saturated gateway](291-saturated-gateway.md),
+[the plateau of replies](211-reply-plateau.md)
 
 ## Clients and transports
 
@@ -122,7 +182,12 @@ reports, measurements and checks.
 [datagrams](053-datagram-transport.md),
 [the default transport](195-default-transport.md),
 [TLS records](210-record-layer.md),
-[resumption](420-resumption.md)
+[resumption](420-resumption.md),
+[the client core](061-client-core.md),
+[timeouts](184-client-timeouts.md),
+[who decides a move](281-who-decides-a-move.md),
+[loss recovery](290-datagram-loss-recovery.md),
+[limits of a resumption](470-limits-of-a-resumption.md)
 
 ## HTTP
 
@@ -136,7 +201,11 @@ reports, measurements and checks.
 [seat maps](232-seat-maps.md),
 [snapshots of lists](2022-list-snapshots-in-steps.md),
 [cached views](2240-cached-views.md),
-[labels](2241-labels-in-one-request.md)
+[labels](2241-labels-in-one-request.md),
+[the CPU time of a write](294-http-cpu.md),
+[attempts at it](2251-http-cpu-attempts.md),
+[the CPU time of seat maps](451-seat-map-cpu.md),
+[fences](6600-late-http-attempt.md)
 
 ## Inventory
 
@@ -147,7 +216,12 @@ reports, measurements and checks.
 [raising limits](157-raising-limits.md),
 [classes](222-classes-and-allocations.md),
 [deleting shows](230-show-deletion.md),
-[best available in a show](2220-best-available-in-a-show.md)
+[best available in a show](2220-best-available-in-a-show.md),
+[the first deletion](156-show-deletion.md) (superseded by [230](230-show-deletion.md)),
+[seat order](260-seat-order-and-indexes.md),
+[doubtful adjacency](261-doubtful-adjacency.md),
+[conflicts of an import](10200-conflicts-of-an-import.md),
+[versioned rules](453-inventory-structure.md)
 
 ## Orders and retries
 
@@ -159,7 +233,8 @@ reports, measurements and checks.
 [labels of deleted shows](2021-pinned-labels.md),
 [ended holds](2010-ended-holds.md),
 [their memory in a long sale](3063-memory-of-a-long-sale.md),
-[their limit](2261-ended-holds-at-their-limit.md)
+[their limit](2261-ended-holds-at-their-limit.md),
+[final rejections](8300-final-rejections.md)
 
 ## Access
 
@@ -167,7 +242,9 @@ reports, measurements and checks.
 [channels](224-sales-channels.md),
 [actors](2262-actors.md),
 [the signed registry](2360-signed-registry.md),
-[forged resets and revoked keys](3082-resets-revoked-keys-and-early-scans.md)
+[forged resets and revoked keys](3082-resets-revoked-keys-and-early-scans.md),
+[revocation](183-access-and-revocation.md),
+[revocations over the peer port](8501-revocations-over-the-peer-port.md)
 
 ## Operation
 
@@ -175,14 +252,21 @@ reports, measurements and checks.
 [health probe](180-health-probe.md),
 [rolling restart](083-rolling-restart.md),
 [version handshake](185-version-handshake.md),
-[supported releases](2080-only-the-previous-release.md)
+[supported releases](2080-only-the-previous-release.md),
+[log output](181-log-output.md),
+[slow DNS](182-slow-dns.md)
 
 ## Library
 
 [Public interface](430-public-interface.md),
 [determinism errors](432-determinism-errors.md),
 [names of arrays](2072-array-names.md),
-[event log offsets](436-event-log-offsets.md)
+[event log offsets](436-event-log-offsets.md),
+[a node in another process](431-library-and-process.md),
+[a client without an application](435-logclient.md),
+[speed of the event log](437-event-log-speed.md),
+[the simulator for any application](440-simulator-workloads.md),
+[naming a determinism error](441-naming-determinism-errors.md)
 
 ## Integrations
 
@@ -190,6 +274,19 @@ reports, measurements and checks.
 [libraries of the Python and Java clients](3150-http-client-libraries.md),
 [their retries](3151-http-client-retries.md),
 [conformance suite](3152-conformance-suite.md)
+
+## Latency and the runtime
+
+[Thread placement](004-thread-placement.md),
+[page faults](010-page-faults.md),
+[garbage collection](011-garbage-collection.md),
+[collections at the peak](313-collections-at-peak.md),
+[the mmap lock](450-mmap-lock.md),
+[the floor between machines](302-floor-between-machines.md),
+[a lone request](314-lone-request.md),
+[polling for it](403-lone-request.md),
+[latency at the peak](402-peak-latency.md),
+[the on-sale's highest rate](411-on-sale-rate.md)
 
 ## Testing
 
@@ -204,7 +301,14 @@ reports, measurements and checks.
 [a check of recoveries and histories](checks/5110-check-of-recoveries-and-histories.md),
 [calls on three venues](checks/4112-calls-on-three-venues.md),
 [the promises of 0.5](checks/4170-check-of-the-promises.md),
-[issues without a fix](checks/2081-issues-without-a-fix.md)
+[issues without a fix](checks/2081-issues-without-a-fix.md),
+[power loss](082-power-loss-injection.md),
+[the generator's CPU time](071-generator-cpu.md),
+[its cache misses](295-generator-cache-misses.md),
+[distributed runs](072-distributed-mode.md),
+[tuning the peers](090-peer-tuning.md),
+[checks of a whole tour](2280-checks-of-a-whole-tour.md),
+[spare capacity](2281-spare-capacity-of-the-benchmark.md)
 
 ## Measurements and checks of 0.5
 
