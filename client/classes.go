@@ -20,7 +20,7 @@ type SaleSettings struct {
 func (o Operations) SetAllocationState(
 	ctx context.Context, show uint32, allocation reservation.ClassName, state reservation.SaleState,
 ) error {
-	_, err := o.Apply(ctx, reservation.NewSetAllocationState(show, allocation, state))
+	_, err := o.ApplyEvent(ctx, reservation.NewSetAllocationState(show, allocation, state))
 	return err
 }
 
@@ -84,7 +84,7 @@ func (o Operations) GetSeatClasses(
 		return nil, &RejectionError{Operation: reservation.OperationScanClasses, Status: reservation.StatusSeatNotFound}
 	}
 	classes := make([]reservation.Class, seatCount)
-	result, err := o.Apply(ctx, reservation.NewLookupSaleSettings(show))
+	result, err := o.ApplyEvent(ctx, reservation.NewLookupSaleSettings(show))
 	if err != nil || result.GetSaleSettings().ClassifiedSectionCount == 0 {
 		return classes, err
 	}

@@ -6,7 +6,8 @@
 // identity across reconnections, gateway failures and view changes, so each is applied at most once.
 //
 // [Client.Submit] and [Client.SubmitAsync] send any events of package reservation. The methods of
-// [Operations], such as Hold and Confirm, send one operation and turn a rejection into an error.
+// [Operations], such as HoldInShow and ConfirmPayment, send one operation and turn a rejection
+// into an error.
 //
 // Every error of a request matches exactly one of [ErrNotApplied] and [ErrOutcomeUnknown] with
 // errors.Is. After an unknown outcome, repeat the operation with the same reservation ID: it never

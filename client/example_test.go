@@ -26,7 +26,8 @@ func Example() {
 	if _, err := c.Hold(ctx, seats, order, customer, 600); err != nil {
 		log.Panic(err)
 	}
-	result, err := c.Confirm(ctx, seats, order)
+	payment := reservation.NewID() // Store it with the payment's authorization.
+	result, err := c.ConfirmPayment(ctx, seats.Show, order, payment)
 	fmt.Println(result.Quantity, result.State, err)
 	// Output: 2 sold <nil>
 }
@@ -74,10 +75,11 @@ func ExampleClient_SubmitAsync() {
 
 	// The requests are in flight together and are applied in this order.
 	seat, order := reservation.Seats{Show: 1, Section: 0, Seat: 10, Quantity: 1}, reservation.NewID()
+	payment, creditNote := reservation.NewID(), reservation.NewID()
 	calls := []*client.Call{
 		c.SubmitAsync(ctx, reservation.NewHold(seat, order, reservation.NewID(), 0)),
-		c.SubmitAsync(ctx, reservation.NewConfirm(seat, order)),
-		c.SubmitAsync(ctx, reservation.NewRefund(seat, order)),
+		c.SubmitAsync(ctx, reservation.NewConfirm(seat, order).WithOperationID(payment)),
+		c.SubmitAsync(ctx, reservation.NewRefund(seat, order).WithOperationID(creditNote)),
 	}
 	for _, call := range calls {
 		results, err := call.Wait()

@@ -65,7 +65,7 @@ func (o Operations) HoldInShow(
 	if err != nil {
 		return reservation.Seats{}, reservation.Result{}, &RequestError{Cause: err}
 	}
-	result, err := o.Apply(ctx, event)
+	result, err := o.ApplyEvent(ctx, event)
 	if err != nil {
 		return reservation.Seats{}, result, err
 	}
@@ -78,12 +78,12 @@ func (o Operations) HoldInShow(
 func (o Operations) SetSectionRanking(
 	ctx context.Context, show, section uint32, ranking reservation.SectionRanking,
 ) error {
-	_, err := o.Apply(ctx, reservation.NewSetSectionRanking(show, section, ranking))
+	_, err := o.ApplyEvent(ctx, reservation.NewSetSectionRanking(show, section, ranking))
 	return err
 }
 
 // GetSectionRanking reads the rank and the group of a section.
 func (o Operations) GetSectionRanking(ctx context.Context, show, section uint32) (reservation.SectionRanking, error) {
-	result, err := o.Apply(ctx, reservation.NewLookupSectionRanking(show, section))
+	result, err := o.ApplyEvent(ctx, reservation.NewLookupSectionRanking(show, section))
 	return result.GetSectionRanking(), err
 }

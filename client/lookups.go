@@ -20,18 +20,18 @@ const maxConcurrentReadCount = 32
 
 // Lookup reads one seat. Like every read, it reflects all writes acknowledged before the call.
 func (o Operations) Lookup(ctx context.Context, show, section, seat uint32) (reservation.Result, error) {
-	return o.Apply(ctx, reservation.NewLookup(show, section, seat))
+	return o.ApplyEvent(ctx, reservation.NewLookup(show, section, seat))
 }
 
 // GetAvailability reads the seat counts of a section.
 func (o Operations) GetAvailability(ctx context.Context, show, section uint32) (reservation.Availability, error) {
-	result, err := o.Apply(ctx, reservation.NewLookupAvailability(show, section))
+	result, err := o.ApplyEvent(ctx, reservation.NewLookupAvailability(show, section))
 	return result.GetAvailability(), err
 }
 
 // GetShow reads the settings of a show.
 func (o Operations) GetShow(ctx context.Context, show uint32) (reservation.Show, error) {
-	result, err := o.Apply(ctx, reservation.NewLookupShow(show))
+	result, err := o.ApplyEvent(ctx, reservation.NewLookupShow(show))
 	return result.GetShow(), err
 }
 

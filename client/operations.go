@@ -13,7 +13,7 @@ type Submitter interface {
 }
 
 // Operations offers the reservation operations as blocking calls. A Client embeds it.
-// A rejection is a *RejectionError. StatusRepeated is a success.
+// A rejection is a *RejectionError. StatusRepeated and StatusAlreadyApplied are successes.
 type Operations struct {
 	submitter Submitter
 	checked   *checkedTargets
@@ -27,8 +27,9 @@ func (o Operations) WithSubmitter(submitter Submitter) Operations {
 	return Operations{submitter, o.checked}
 }
 
-// Apply submits one event of any operation.
-func (o Operations) Apply(ctx context.Context, event reservation.Event) (reservation.Result, error) {
+// ApplyEvent submits one event of any operation. The redelivery of an event with an operation ID is a success with
+// StatusAlreadyApplied, whose result has no seats.
+func (o Operations) ApplyEvent(ctx context.Context, event reservation.Event) (reservation.Result, error) {
 	results, err := o.submitter.Submit(ctx, event)
 	if err != nil {
 		return reservation.Result{}, err
@@ -36,9 +37,10 @@ func (o Operations) Apply(ctx context.Context, event reservation.Event) (reserva
 	return results[0], checkResult(&event, &results[0])
 }
 
-// ApplyAll submits events as one all-or-nothing chain, without modifying them.
-// The error names the event that broke the chain.
-func (o Operations) ApplyAll(ctx context.Context, events ...reservation.Event) ([]reservation.Result, error) {
+// ApplyChain submits events as one all-or-nothing chain, without modifying them. The error names the event that broke
+// the chain. If the chain had applied before, the error is nil, one result has StatusAlreadyApplied, and the others
+// have StatusLinkedEventFailed.
+func (o Operations) ApplyChain(ctx context.Context, events ...reservation.Event) ([]reservation.Result, error) {
 	results, err := o.submitter.Submit(ctx, reservation.LinkEvents(append([]reservation.Event(nil), events...))...)
 	for index := range results {
 		if results[index].Status != reservation.StatusLinkedEventFailed && err == nil {
@@ -49,7 +51,7 @@ func (o Operations) ApplyAll(ctx context.Context, events ...reservation.Event) (
 }
 
 func checkResult(event *reservation.Event, result *reservation.Result) error {
-	if result.Status.IsSuccess() {
+	if result.Status.IsSuccess() || result.Status == reservation.StatusAlreadyApplied {
 		return nil
 	}
 	return NewRejectionError(event.Operation, result)
@@ -59,7 +61,7 @@ func checkResult(event *reservation.Event, result *reservation.Result) error {
 func (o Operations) Hold(
 	ctx context.Context, seats reservation.Seats, reservationID, customerID reservation.ID, timeoutSeconds uint32,
 ) (reservation.Result, error) {
-	return o.Apply(ctx, reservation.NewHold(seats, reservationID, customerID, timeoutSeconds))
+	return o.ApplyEvent(ctx, reservation.NewHold(seats, reservationID, customerID, timeoutSeconds))
 }
 
 // HoldBestAvailable holds quantity adjacent seats that the cluster chooses. Result.Seat is the first.
@@ -67,36 +69,36 @@ func (o Operations) HoldBestAvailable(
 	ctx context.Context, show, section uint32, quantity uint16, reservationID, customerID reservation.ID,
 	timeoutSeconds uint32,
 ) (reservation.Result, error) {
-	return o.Apply(ctx, reservation.NewHoldBestAvailable(show, section, quantity, reservationID, customerID,
+	return o.ApplyEvent(ctx, reservation.NewHoldBestAvailable(show, section, quantity, reservationID, customerID,
 		timeoutSeconds))
 }
 
-// Confirm sells seats that the reservation holds.
+// Confirm sells seats that the reservation holds, without an operation ID. A checkout calls ConfirmPayment instead.
 func (o Operations) Confirm(
 	ctx context.Context, seats reservation.Seats, reservationID reservation.ID,
 ) (reservation.Result, error) {
-	return o.Apply(ctx, reservation.NewConfirm(seats, reservationID))
+	return o.ApplyEvent(ctx, reservation.NewConfirm(seats, reservationID))
 }
 
 // Release frees seats that the reservation holds.
 func (o Operations) Release(
 	ctx context.Context, seats reservation.Seats, reservationID reservation.ID,
 ) (reservation.Result, error) {
-	return o.Apply(ctx, reservation.NewRelease(seats, reservationID))
+	return o.ApplyEvent(ctx, reservation.NewRelease(seats, reservationID))
 }
 
 // Extend makes held seats expire timeoutSeconds from now.
 func (o Operations) Extend(
 	ctx context.Context, seats reservation.Seats, reservationID reservation.ID, timeoutSeconds uint32,
 ) (reservation.Result, error) {
-	return o.Apply(ctx, reservation.NewExtend(seats, reservationID, timeoutSeconds))
+	return o.ApplyEvent(ctx, reservation.NewExtend(seats, reservationID, timeoutSeconds))
 }
 
 // Refund frees seats that were sold to the reservation.
 func (o Operations) Refund(
 	ctx context.Context, seats reservation.Seats, reservationID reservation.ID,
 ) (reservation.Result, error) {
-	return o.Apply(ctx, reservation.NewRefund(seats, reservationID))
+	return o.ApplyEvent(ctx, reservation.NewRefund(seats, reservationID))
 }
 
 // Transfer moves sold seats to another customer's reservation. Result.Seat is the first ticket's
@@ -104,18 +106,18 @@ func (o Operations) Refund(
 func (o Operations) Transfer(
 	ctx context.Context, seats reservation.Seats, reservationID, targetReservationID, targetCustomerID reservation.ID,
 ) (reservation.Result, error) {
-	return o.Apply(ctx, reservation.NewTransfer(seats, reservationID, targetReservationID, targetCustomerID))
+	return o.ApplyEvent(ctx, reservation.NewTransfer(seats, reservationID, targetReservationID, targetCustomerID))
 }
 
 // SetSaleState opens, pauses or closes the sale of a show. It needs the admin role.
 func (o Operations) SetSaleState(ctx context.Context, show uint32, state reservation.SaleState) error {
-	_, err := o.Apply(ctx, reservation.NewSetSaleState(show, state))
+	_, err := o.ApplyEvent(ctx, reservation.NewSetSaleState(show, state))
 	return err
 }
 
 // DeleteShow deletes a show whose sale is closed, with its sections, labels and tickets. Its ID cannot be used
 // again. While it has a held or sold seat, that needs isForced. It needs the admin role.
 func (o Operations) DeleteShow(ctx context.Context, show uint32, isForced bool) error {
-	_, err := o.Apply(ctx, reservation.NewDeleteShow(show, isForced))
+	_, err := o.ApplyEvent(ctx, reservation.NewDeleteShow(show, isForced))
 	return err
 }

@@ -44,9 +44,9 @@ func TestOperationsFollowTheLifeOfASeat(t *testing.T) {
 	}
 }
 
-func TestApplyAllNamesTheFailedEvent(t *testing.T) {
+func TestApplyChainNamesTheFailedEvent(t *testing.T) {
 	c, id := connectWithFaults(t, client.Config{}, nil), reservation.ID{1}
-	_, err := c.ApplyAll(t.Context(), reservation.NewHold(getSeats(0, 1), id, id, 0),
+	_, err := c.ApplyChain(t.Context(), reservation.NewHold(getSeats(0, 1), id, id, 0),
 		reservation.NewHold(getSeats(9999, 1), id, id, 0))
 	if status := client.GetRejectionStatus(err); status != reservation.StatusSeatNotFound {
 		t.Errorf("status is %v, expected that of the second event", status)

@@ -34,11 +34,12 @@ func buySeats(ctx context.Context, addresses []string) error {
 	if err != nil {
 		return err
 	}
-	// Authorize the payment here, and capture it after the confirmation.
-	sold, err := c.Confirm(ctx, seats, order)
+	// Authorize the payment here, and store this ID with it. Capture it after the confirmation.
+	payment := reservation.NewID()
+	sold, err := c.ConfirmPayment(ctx, seats.Show, order, payment)
 	if err != nil {
 		return err
 	}
-	fmt.Printf("%d seats from index %d are %v\n", sold.Quantity, sold.Seat, sold.State)
+	fmt.Printf("%d seats from index %d are %v\n", sold.Quantity, seats.Seat, sold.State)
 	return nil
 }

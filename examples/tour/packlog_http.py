@@ -41,7 +41,7 @@ class Node:
             time.sleep(1)
         raise last_error
 
-    def apply_operation(self, operation, expected_statuses=("ok", "repeated"), **fields):
+    def apply_operation(self, operation, expected_statuses=("ok", "repeated", "already_applied"), **fields):
         """Return the result of one event, whose status must be one of expected_statuses."""
         result = self.fetch_json("/v1/operations/" + operation, json.dumps(fields).encode())
         if result.get("status") not in expected_statuses:

@@ -49,8 +49,9 @@ def buy_pair(node, show, customer_id=None, **seat_class):
         customer_id=customer_id or uuid.uuid4().hex,
         **seat_class,
     )["status"]
-    if status == "ok":  # A real checkout takes the payment here.
-        node.apply_operation("confirm_reservation", reservation_id=reservation_id)
+    if status == "ok":
+        payment_id = uuid.uuid4().hex  # A real checkout authorizes the payment here, and stores this ID with it.
+        node.apply_operation("confirm_reservation", show=show, reservation_id=reservation_id, operation_id=payment_id)
     return status
 
 

@@ -75,7 +75,7 @@ func (s *applicationServer) applyOperations(ctx context.Context, o *order, opera
 		if err != nil {
 			return err
 		}
-		if answer.Error != "" && answer.Status != "already_applied" {
+		if answer.Error != "" {
 			return fmt.Errorf("%s: %s of %+v returned %+v", s.name, operation, o, answer)
 		}
 	}

@@ -25,8 +25,7 @@ var (
 type conformanceStep struct {
 	Call, Save          string
 	Arguments, Expected object
-	ExpectedBinary      object `json:"expected_binary"`
-	IsPolled            bool   `json:"poll"`
+	IsPolled            bool `json:"poll"`
 }
 
 // substituteVariables replaces each string $NAME. A name that variables lacks gets a new ID.
@@ -77,9 +76,6 @@ func runCase(
 ) (mayBeRepeated bool, _ error) {
 	variables := object{"show": show}
 	for _, step := range steps {
-		if step.ExpectedBinary != nil && !current.isHTTP {
-			step.Expected = step.ExpectedBinary
-		}
 		arguments := substituteVariables(step.Arguments, variables).(object)
 		expected := substituteVariables(step.Expected, variables).(object)
 		if step.IsPolled {

@@ -31,6 +31,7 @@ type commandArguments struct {
 	Partition                        [2]uint32
 	Section, Row, Seat, Start, Until string
 	ReservationID                    reservation.ID `json:"reservation_id"`
+	PaymentID                        reservation.ID `json:"payment_id"`
 	CustomerID                       reservation.ID `json:"customer_id"`
 }
 
@@ -74,15 +75,18 @@ func (d *goDriver) runCall(ctx context.Context, call string, arguments commandAr
 		if err != nil {
 			return nil, err
 		}
-		result, err := d.client.Apply(ctx, events[0])
+		result, err := d.client.ApplyEvent(ctx, events[0])
 		return jsonapi.DecodeResults(events, []reservation.Result{result})[0], err
 	case "apply_all":
 		events, err := service.EncodeEvents(ctx, arguments.Events)
 		if err != nil {
 			return nil, err
 		}
-		results, err := d.client.ApplyAll(ctx, events...)
+		results, err := d.client.ApplyChain(ctx, events...)
 		return jsonapi.DecodeResults(events[:len(results)], results), err
+	case "confirm_payment":
+		result, err := d.client.ConfirmPayment(ctx, show, arguments.ReservationID, arguments.PaymentID)
+		return object{"status": result.Status, "quantity": result.Quantity}, err
 	case "get_reservation":
 		return service.GetReservation(ctx, arguments.ReservationID)
 	case "get_seat":

@@ -92,11 +92,11 @@ func normalizeOutput(text string) string {
 // TestTutorial runs every sh block of the tutorial. A text block must be part of the preceding
 // block's output, and a go or ts block must be part of its example program. The npm commands need
 // Node.js and the npm registry, so they run only if PACKLOG_TEST_TYPESCRIPT is set.
-func TestTutorial(t *testing.T) { runGuide(t, "tutorial.md") }
+func TestTutorial(t *testing.T) { runGuide(t, "tutorial.md", "checkout") }
 
-func TestOnSaleGuide(t *testing.T) { runGuide(t, "on-sale.md") }
+func TestOnSaleGuide(t *testing.T) { runGuide(t, "on-sale.md", "checkout") }
 
-func runGuide(t *testing.T, fileName string) {
+func runGuide(t *testing.T, fileName, goExample string) {
 	for _, program := range []string{"bash", "curl"} {
 		require.FindProgram(t, program)
 	}
@@ -104,7 +104,7 @@ func runGuide(t *testing.T, fileName string) {
 	require.NoError(t, err)
 	tutorial, err := os.ReadFile(filepath.Join(root, "docs/guide", fileName))
 	require.NoError(t, err)
-	examplePaths := map[string]string{"go": "examples/checkout/main.go",
+	examplePaths := map[string]string{"go": "examples/" + goExample + "/main.go",
 		"ts": "clients/typescript/examples/checkout.ts"}
 
 	shell := &tutorialShell{t: t, root: root, directory: t.TempDir()}

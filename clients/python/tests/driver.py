@@ -51,6 +51,10 @@ class Driver:
     def apply_all(self, events: list[dict[str, Any]]) -> object:
         return self.get_result(self.client.apply_all([parse_event(event) for event in events]))
 
+    def confirm_payment(self, show: int, reservation_id: str, payment_id: str) -> object:
+        call = self.client.confirm_payment(show=show, reservation_id=UUID(reservation_id), payment_id=UUID(payment_id))
+        return self.get_result(call)
+
     def get_reservation(self, reservation_id: str) -> object:
         return self.get_result(self.client.get_reservation(UUID(reservation_id)))
 
@@ -128,6 +132,8 @@ class Driver:
             answer |= {"error": "not_applied", "code": error.code, "message": str(error)}
         except packlog.OutcomeUnknownError as error:
             answer |= {"error": "unknown", "code": error.code, "message": str(error)}
+        except ValueError as error:
+            answer |= {"error": "not_applied", "code": "invalid_argument", "message": str(error)}
         except Exception as error:
             answer |= {"error": "unexpected", "message": repr(error)}
         with self.output_lock:

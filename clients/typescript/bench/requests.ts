@@ -60,7 +60,7 @@ for (const usesTls of [false, true]) {
   let client: Client | undefined;
   try {
     client = await Client.connect(cluster.getClientConfig());
-    await client.applyAll([
+    await client.applyChain([
       { operation: 'create_show', show: POOL.show },
       { operation: 'create_pool', ...POOL, value: 2 ** 20 },
     ]);

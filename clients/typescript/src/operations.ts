@@ -1,6 +1,6 @@
 import { isDeepStrictEqual } from 'node:util';
 import { createNameLookup, EVENT_FLAGS, SALE_STATE_CODES, TABLE_CODES, type UnknownName } from './codes.js';
-import { NotAppliedError, RejectionError } from './errors.js';
+import { NotAppliedError, OutcomeUnknownError, RejectionError } from './errors.js';
 import { copyEventFields, getSeatStateName, MAX_EVENT_COUNT } from './events.js';
 import { SearchCatalog } from './search-catalog.js';
 import type {
@@ -20,6 +20,18 @@ import type {
 const SEAT_LABEL_SEPARATOR = '\x1f';
 const CLASS_SCAN_SIZE = 8;
 const INITIAL_RESERVATION_READ_COUNT = 8;
+
+/** The rejections of confirm_reservation that the cluster records under the operation ID. */
+const FINAL_PAYMENT_STATUSES: ReadonlySet<Result['status']> = new Set([
+  'already_confirmed',
+  'hold_expired',
+  'hold_suspended',
+  'reservation_ended',
+  'reservation_not_found',
+  'show_cancelled',
+  'show_not_found',
+] as const);
+const SEAT_OPERATIONS = new Set(['hold', 'confirm', 'release', 'extend', 'refund', 'transfer']);
 
 const getSaleStateName = createNameLookup(SALE_STATE_CODES);
 const getTableName = createNameLookup(TABLE_CODES);
@@ -76,7 +88,7 @@ export interface SectionRanking {
 
 /** The arguments that the operations on held or sold seats share. */
 export interface SaleArguments extends ReservedSeats {
-  /** The reservation applies the operation once per ID. A later call throws already_applied. */
+  /** @deprecated A redelivery throws already_applied. Use confirmPayment or applyEvent, which return that status. */
   operationId?: Id;
 }
 
@@ -105,12 +117,25 @@ export interface ReservationArguments {
   show?: number;
   /** The operation fails unless the reservation belongs to this customer. */
   customerId?: Id;
-  /** The reservation applies the operation once per ID. A later call throws already_applied. */
+  /** @deprecated A redelivery throws already_applied. Use confirmPayment or applyEvent, which return that status. */
   operationId?: Id;
 }
 
 /** The outcome of an operation on a whole reservation. quantity counts its seats, and expiresAt is the earliest. */
 export type ReservationResult = Pick<SeatsResult, 'status' | 'state' | 'quantity' | 'expiresAt'>;
+
+/** The arguments of confirmPayment. */
+export interface Payment {
+  show: number;
+  reservationId: Id;
+  /** The operation ID: the same for each delivery of one payment, and another for each other payment. */
+  paymentId: Id;
+}
+
+/** The result of confirmPayment. With already_applied, quantity is 0. */
+export interface PaymentResult extends Pick<Result, 'state' | 'quantity'> {
+  status: 'ok' | 'repeated' | 'already_applied';
+}
 
 /** One seat of a reservation. */
 export interface Ticket extends SeatKey {
@@ -168,6 +193,17 @@ export function isSuccess(result: Result): boolean {
   return result.status === 'ok' || result.status === 'repeated';
 }
 
+function isApplied(result: Result): boolean {
+  return isSuccess(result) || result.status === 'already_applied';
+}
+
+function linkEvents(events: readonly Event[]): Event[] {
+  return events.map((event, index) => {
+    const flags = (event.flags ?? 0) & ~EVENT_FLAGS.linked;
+    return { ...copyEventFields(event), flags: index < events.length - 1 ? flags | EVENT_FLAGS.linked : flags };
+  });
+}
+
 function decodeWords({ payload }: Result): [number, number, number, number] {
   const bytes = Buffer.from(payload, 'hex');
   return [bytes.readUInt32LE(0), bytes.readUInt32LE(4), bytes.readUInt32LE(8), bytes.readUInt32LE(12)];
@@ -187,9 +223,17 @@ function checkTypes(expectedType: 'number' | 'string', values: Record<string, un
   }
 }
 
+/** Throws if a sales event lacks its seats or the recipient of a transfer, or has an undefined show. */
+function checkSaleFields(event: Event): void {
+  const { operation, show, section, seat, customerId } = event;
+  if (SEAT_OPERATIONS.has(operation)) checkTypes('number', { show, section, seat });
+  else if ('show' in event) checkTypes('number', { show });
+  if (operation.startsWith('transfer')) checkTypes('string', { customerId });
+}
+
 /** Throws for the first rejection that is not merely the consequence of another one. */
-function checkResults(events: readonly Event[], results: readonly Result[]): void {
-  const index = results.findIndex((result) => !isSuccess(result) && result.status !== 'linked_event_failed');
+function checkResults(events: readonly Event[], results: readonly Result[], isAccepted = isSuccess): void {
+  const index = results.findIndex((result) => !isAccepted(result) && result.status !== 'linked_event_failed');
   checkResult(events, results, index);
 }
 
@@ -276,19 +320,51 @@ export abstract class Operations {
     return sendRequests((events) => this.submit(events, options));
   }
 
-  /** Applies any one event. */
-  async apply(event: Event, options?: RequestOptions): Promise<Result> {
-    const [result] = await this.#submitChecked([event], options);
+  /** Applies any one event. The redelivery of one with an operationId returns already_applied, and no seats. */
+  async applyEvent(event: Event, options?: RequestOptions): Promise<Result> {
+    checkSaleFields(event);
+    const [result] = await this.#submitChecked([event], options, isApplied);
     return result as Result;
   }
 
-  /** Applies 1 to 64 events as one chain: all of them or none. */
+  /**
+   * Applies 1 to 64 events as one chain: all of them or none. If the chain had applied before, one result is
+   * already_applied, and the others are linked_event_failed.
+   */
+  async applyChain(events: readonly Event[], options?: RequestOptions): Promise<Result[]> {
+    events.forEach(checkSaleFields);
+    return this.#submitChecked(linkEvents(events), options, isApplied);
+  }
+
+  /** @deprecated It throws already_applied. Use applyEvent, which returns that status. */
+  apply(event: Event, options?: RequestOptions): Promise<Result> {
+    return this.#submitOne(event, options);
+  }
+
+  /** @deprecated It throws already_applied. Use applyChain, which returns that status. */
   async applyAll(events: readonly Event[], options?: RequestOptions): Promise<Result[]> {
-    const chain = events.map((event, index) => {
-      const flags = (event.flags ?? 0) & ~EVENT_FLAGS.linked;
-      return { ...copyEventFields(event), flags: index < events.length - 1 ? flags | EVENT_FLAGS.linked : flags };
-    });
-    return this.#submitChecked(chain, options);
+    return this.#submitChecked(linkEvents(events), options);
+  }
+
+  /**
+   * Sells the seats that a reservation holds in a show. The outcome describes the payment, with all its deliveries:
+   * capture it after a result, void it after a RejectionError, and repeat the call after an OutcomeUnknownError.
+   */
+  async confirmPayment({ show, reservationId, paymentId }: Payment, options?: RequestOptions): Promise<PaymentResult> {
+    checkTypes('number', { show });
+    checkTypes('string', { reservationId, paymentId });
+    if (/^[0-]+$/.test(paymentId)) {
+      throw new NotAppliedError('invalid_request', 'not applied: paymentId is zero; expected the ID of the payment');
+    }
+    try {
+      const event = { operation: 'confirm_reservation', show, reservationId, operationId: paymentId } as const;
+      const { status, state, quantity } = await this.applyEvent(event, options);
+      return { status: status as PaymentResult['status'], state, quantity };
+    } catch (error) {
+      if (!(error instanceof NotAppliedError) || error.code === 'invalid_request') throw error;
+      if (error instanceof RejectionError && FINAL_PAYMENT_STATUSES.has(error.status)) throw error;
+      throw new OutcomeUnknownError(error.code, `the payment is undecided: ${error.message}`, { cause: error });
+    }
   }
 
   /** Holds free seats, or tickets of a pool. */
@@ -314,7 +390,7 @@ export abstract class Operations {
         'not applied: sections is set; expected sectionRange or sectionGroup',
       );
     }
-    const result = await this.apply({ ...hold, operation: 'hold_in_show' }, options);
+    const result = await this.applyEvent({ ...hold, operation: 'hold_in_show' }, options);
     return describeSeats({ ...hold, section: decodeWords(result)[0] }, result);
   }
 
@@ -323,13 +399,13 @@ export abstract class Operations {
     const { show, section, rank = 0, group } = ranking;
     checkTypes('number', { show, section });
     const event: Event = { operation: 'set_section_ranking', show, section, value: rank };
-    await this.apply(group === undefined ? event : { ...event, sectionGroup: group }, options);
+    await this.applyEvent(group === undefined ? event : { ...event, sectionGroup: group }, options);
   }
 
   /** Reads the rank and the group of a section. */
   async getSectionRanking({ show, section }: SectionKey, options?: RequestOptions): Promise<SectionRanking> {
     checkTypes('number', { show, section });
-    const result = await this.apply({ operation: 'lookup_section_ranking', show, section }, options);
+    const result = await this.applyEvent({ operation: 'lookup_section_ranking', show, section }, options);
     const group = decodeName(result);
     return { ...(result.seat !== 0 && { rank: result.seat }), ...(group !== '' && { group }) };
   }
@@ -410,7 +486,7 @@ export abstract class Operations {
     }
   }
 
-  /** Sells held seats. User data that is not all zero replaces the hold's. */
+  /** Sells held seats. User data that is not all zero replaces the hold's. A checkout calls confirmPayment instead. */
   confirm(seats: SaleArguments & { userData?: Uint8Array }, options?: RequestOptions): Promise<SeatsResult> {
     return this.#changeSeats('confirm', seats, options);
   }
@@ -438,7 +514,7 @@ export abstract class Operations {
     return { ...(await this.#changeSeats('transfer', transfer, options)), reservationId };
   }
 
-  /** Sells all seats of a reservation, or none. A second confirmation, after further holds, needs operationId. */
+  /** Sells all seats of a reservation, or none. A checkout calls confirmPayment instead. */
   confirmReservation(
     order: ReservationArguments & { userData?: Uint8Array },
     options?: RequestOptions,
@@ -466,12 +542,12 @@ export abstract class Operations {
     return this.#changeReservation('extend_reservation', order, options);
   }
 
-  /** Frees the sold seats of a reservation. A second refund needs operationId. */
+  /** Frees the sold seats of a reservation. A second refund needs applyEvent with an operationId. */
   refundReservation(order: ReservationArguments, options?: RequestOptions): Promise<ReservationResult> {
     return this.#changeReservation('refund_reservation', order, options);
   }
 
-  /** Moves all sold seats of a reservation, or none. A second transfer to the same target needs operationId. */
+  /** Moves all sold seats of a reservation, or none. A second transfer to the same target needs applyEvent. */
   async transferReservation(
     transfer: ReservationArguments & Pick<TransferArguments, 'targetReservationId' | 'customerId' | 'userData'>,
     options?: RequestOptions,
@@ -483,7 +559,7 @@ export abstract class Operations {
   /** Opens, pauses, closes or cancels a sale. It needs the admin role. */
   async setSaleState(show: number, state: SaleState, options?: RequestOptions): Promise<void> {
     checkTypes('number', { show });
-    await this.apply({ operation: 'set_sale_state', show, value: SALE_STATE_CODES[state] }, options);
+    await this.applyEvent({ operation: 'set_sale_state', show, value: SALE_STATE_CODES[state] }, options);
   }
 
   /** Opens, pauses or closes the sale of an allocation. It needs the admin role. */
@@ -495,7 +571,10 @@ export abstract class Operations {
   ): Promise<void> {
     checkTypes('number', { show });
     checkTypes('string', { allocation });
-    await this.apply({ operation: 'set_allocation_state', show, allocation, value: SALE_STATE_CODES[state] }, options);
+    await this.applyEvent(
+      { operation: 'set_allocation_state', show, allocation, value: SALE_STATE_CODES[state] },
+      options,
+    );
   }
 
   /**
@@ -504,7 +583,7 @@ export abstract class Operations {
    */
   async deleteShow({ show, force }: { show: number; force?: boolean }, options?: RequestOptions): Promise<void> {
     checkTypes('number', { show });
-    await this.apply({ operation: 'delete_show', show, value: force === true ? 1 : 0 }, options);
+    await this.applyEvent({ operation: 'delete_show', show, value: force === true ? 1 : 0 }, options);
   }
 
   /** Reads one seat of a seated section. */
@@ -532,7 +611,7 @@ export abstract class Operations {
   /** Reads the states of 1 to 64 seats of a seated section. */
   async scanSeats({ show, section, seat, quantity }: Seats, options?: RequestOptions): Promise<SeatState[]> {
     checkTypes('number', { show, section, seat });
-    const { payload } = await this.apply({ operation: 'scan_seats', show, section, seat, quantity }, options);
+    const { payload } = await this.applyEvent({ operation: 'scan_seats', show, section, seat, quantity }, options);
     const bytes = Buffer.from(payload, 'hex');
     return Array.from({ length: quantity }, (_, index) =>
       getSeatStateName(((bytes.readUInt8(index >> 2) >> (2 * (index & 3))) & 3) + 1),
@@ -593,7 +672,7 @@ export abstract class Operations {
     const { show, section, allocation, priceLevel, accessible } = selection;
     checkTypes('number', { show, section });
     const event = { operation: 'lookup_availability', show, section, allocation, priceLevel, accessible } as Event;
-    const result = await this.apply(event, options);
+    const result = await this.applyEvent(event, options);
     const [free, held, sold, blocked] = decodeWords(result);
     return { isPool: result.quantity === 1, capacity: result.seat, free, held, sold, blocked };
   }
@@ -601,7 +680,7 @@ export abstract class Operations {
   /** Reads the settings of a show. */
   async getShow(show: number, options?: RequestOptions): Promise<Show> {
     checkTypes('number', { show });
-    const result = await this.apply({ operation: 'lookup_show', show }, options);
+    const result = await this.applyEvent({ operation: 'lookup_show', show }, options);
     return { ...decodeShow(result), incarnation: result.seat };
   }
 
@@ -657,7 +736,7 @@ export abstract class Operations {
   /** Returns the ID of the section with label. It can be cached until the show is deleted. */
   async resolveSection(show: number, label: string, options?: RequestOptions): Promise<number> {
     checkTypes('number', { show });
-    return (await this.apply({ operation: 'resolve_section_label', show, label }, options)).seat;
+    return (await this.applyEvent({ operation: 'resolve_section_label', show, label }, options)).seat;
   }
 
   /** Returns the index of the seat with the labels row and seatName. */
@@ -669,7 +748,7 @@ export abstract class Operations {
   ): Promise<number> {
     checkTypes('number', { show, section });
     const label = row + SEAT_LABEL_SEPARATOR + seatName;
-    return (await this.apply({ operation: 'resolve_seat_label', show, section, label }, options)).seat;
+    return (await this.applyEvent({ operation: 'resolve_seat_label', show, section, label }, options)).seat;
   }
 
   async *#readList(
@@ -690,10 +769,19 @@ export abstract class Operations {
     }
   }
 
-  async #submitChecked(events: readonly Event[], options: RequestOptions | undefined): Promise<Result[]> {
+  async #submitChecked(
+    events: readonly Event[],
+    options: RequestOptions | undefined,
+    isAccepted = isSuccess,
+  ): Promise<Result[]> {
     const results = await this.submit(events, options);
-    checkResults(events, results);
+    checkResults(events, results, isAccepted);
     return results;
+  }
+
+  async #submitOne(event: Event, options: RequestOptions | undefined): Promise<Result> {
+    const [result] = await this.#submitChecked([event], options);
+    return result as Result;
   }
 
   async #changeReservation(
@@ -702,7 +790,10 @@ export abstract class Operations {
     options: RequestOptions | undefined,
   ): Promise<ReservationResult> {
     if ('show' in order) checkTypes('number', { show: order.show });
-    const { status, state, quantity, expiresAt } = await this.apply({ ...copyEventFields(order), operation }, options);
+    const { status, state, quantity, expiresAt } = await this.#submitOne(
+      { ...copyEventFields(order), operation },
+      options,
+    );
     return { status: status as ReservationResult['status'], state, quantity, expiresAt };
   }
 
@@ -713,6 +804,6 @@ export abstract class Operations {
   ): Promise<SeatsResult> {
     const fields = copyEventFields(seats);
     checkTypes('number', { show: fields.show, section: fields.section, seat: fields.seat });
-    return describeSeats(fields, await this.apply({ ...fields, operation }, options));
+    return describeSeats(fields, await this.#submitOne({ ...fields, operation }, options));
   }
 }

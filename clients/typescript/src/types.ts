@@ -2,7 +2,7 @@ import type { OPERATION_CODES, SALE_STATE_CODES, SEAT_STATE_CODES, STATUS_CODES,
 
 /** The name of an operation. */
 export type Operation = keyof typeof OPERATION_CODES;
-/** The status of one event: ok and repeated are successes, and all others are rejections. */
+/** The status of one event: ok, repeated and already_applied are successes, and all others are rejections. */
 export type Status = keyof typeof STATUS_CODES | UnknownName;
 /** The state of a seat. */
 export type SeatState = keyof typeof SEAT_STATE_CODES | UnknownName;

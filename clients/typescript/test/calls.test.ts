@@ -79,7 +79,7 @@ describe('the arguments of a call', () => {
     'applyAll',
   ] as const) {
     const call = (operations: Operations, values: typeof fields) =>
-      name === 'applyAll' ? operations.applyAll([values, values]) : operations[name](values);
+      name === 'applyAll' ? operations.applyChain([values, values]) : operations[name](values);
 
     it(`may be getters in ${name}`, async () => {
       const [expected, actual] = [new EventRecorder(), new EventRecorder()];

@@ -36,7 +36,7 @@ function createOrder() {
  */
 async function runWithFaults(client: Client, show: number, faults: (() => Promise<unknown>)[]): Promise<void> {
   const pool = { show, section: 0 };
-  await client.applyAll([
+  await client.applyChain([
     { operation: 'create_show', show },
     { operation: 'create_pool', ...pool, value: 2 ** 24 },
   ]);
@@ -47,7 +47,7 @@ async function runWithFaults(client: Client, show: number, faults: (() => Promis
   let isRunning = true;
   const applyEvent = async (event: Event): Promise<void> => {
     const index = submittedCount++;
-    const result = await client.apply(event);
+    const result = await client.applyEvent(event);
     assert.equal(result.status, 'ok');
     executionOrder[index] = result.sequence;
     completedCount++;
@@ -90,9 +90,9 @@ for (const usesTls of [false, true]) {
     it('holds the best seats of a whole show', async (context) => {
       const client = await connectClient(context, cluster.getClientConfig());
       const show = 913;
-      await client.apply({ operation: 'create_show', show });
+      await client.applyEvent({ operation: 'create_show', show });
       for (const [section, priceLevel] of ['Gold', 'Priv\u00e9', 'Silver', 'Gold'].entries()) {
-        await client.applyAll([
+        await client.applyChain([
           { operation: 'create_section', show, section, value: 2 },
           { operation: 'set_seat_class', show, section, seat: 0, quantity: 2, priceLevel },
         ]);
@@ -125,7 +125,7 @@ for (const usesTls of [false, true]) {
       const admin = await connectClient(context, cluster.getClientConfig());
       const client = await connectClient(context, cluster.getClientConfig('sales'));
       const section = { show: 1, section: 3 };
-      await admin.applyAll([
+      await admin.applyChain([
         { operation: 'create_show', show: 1, value: 200, timeoutSeconds: 3600 },
         { operation: 'create_section', ...section, value: 300 },
         { operation: 'set_section_label', ...section, label: 'Galería'.padEnd(47, 'x') },
@@ -176,6 +176,13 @@ for (const usesTls of [false, true]) {
       const refund = { ...moved, operationId: createId() };
       assert.equal((await client.refund(refund)).state, 'free');
       await assert.rejects(client.refund(refund), { status: 'already_applied' });
+      const redelivery = { ...refund, operation: 'refund' } as const;
+      assert.equal((await client.applyEvent(redelivery)).status, 'already_applied');
+      assert.equal((await client.applyChain([redelivery]))[0]?.status, 'already_applied');
+      /* eslint-disable @typescript-eslint/no-deprecated -- A caller of these methods relies on the error. */
+      await assert.rejects(client.apply(redelivery), { status: 'already_applied' });
+      await assert.rejects(client.applyAll([redelivery]), { status: 'already_applied' });
+      /* eslint-enable @typescript-eslint/no-deprecated */
       assert.deepEqual(await client.getReservation(order.reservationId), [
         { ...section, seat: 11, state: 'sold', expiresAt: 0 },
       ]);
@@ -184,7 +191,7 @@ for (const usesTls of [false, true]) {
       const group = { ...section, ...createOrder(), quantity: 50 };
       assert.equal((await client.holdBestAvailable(group)).seat, 14);
       assert.equal((await client.holdBestAvailable({ ...group, orderLine: 1 })).seat, 64);
-      await admin.apply({ operation: 'create_section', show: 1, section: 2, value: 1 });
+      await admin.applyEvent({ operation: 'create_section', show: 1, section: 2, value: 1 });
       const search = { show: 1, sections: [2, 3], ...createOrder(), quantity: 2 };
       const mistyped = client.holdBestAvailableInSections({ ...search, sections: [9, 3] });
       await assert.rejects(mistyped, { status: 'section_not_found' });
@@ -195,7 +202,7 @@ for (const usesTls of [false, true]) {
       await assert.rejects(client.holdBestAvailableInSections(search), { status: 'reservation_ended' });
       const foundAgain = await client.holdBestAvailableInSections({ ...search, attempt: 1 });
       await assert.rejects(client.release(foundAgain), { status: 'operation_id_required' });
-      await client.release({ ...foundAgain, operationId: createId() });
+      await client.applyEvent({ ...foundAgain, operation: 'release', operationId: createId() });
       for (const attempt of [2, 3]) {
         await client.holdBestAvailableInSections({ ...search, attempt });
         await client.releaseReservation({ reservationId: search.reservationId, releaseAttempt: attempt });
@@ -223,7 +230,7 @@ for (const usesTls of [false, true]) {
         quantity: 1,
         ...createOrder(),
       }));
-      await assert.rejects(client.applyAll(chain), { status: 'seat_sold', eventIndex: 1 });
+      await assert.rejects(client.applyChain(chain), { status: 'seat_sold', eventIndex: 1 });
       assert.deepEqual(
         (await client.submit(chain)).map((result) => result.status),
         ['ok', 'seat_sold'],
@@ -248,9 +255,9 @@ for (const usesTls of [false, true]) {
         section: index,
         value: 1 << 20,
       }));
-      await client.apply({ operation: 'create_show', show: 77 });
-      await assert.rejects(client.applyAll(creations), { status: 'state_full', fullTable: 'seats' });
-      await client.apply({ operation: 'create_section', ...section, value: 10 });
+      await client.applyEvent({ operation: 'create_show', show: 77 });
+      await assert.rejects(client.applyChain(creations), { status: 'state_full', fullTable: 'seats' });
+      await client.applyEvent({ operation: 'create_section', ...section, value: 10 });
       await client.hold({ ...section, seat: 0, quantity: 1, ...createOrder() });
       await assert.rejects(client.deleteShow({ show: 77, force: true }), { status: 'sale_not_closed' });
       await client.setSaleState(77, 'closed');
@@ -261,14 +268,14 @@ for (const usesTls of [false, true]) {
       await assert.rejects(client.deleteShow({ show: 77 }), { status: 'show_in_use' });
       await client.deleteShow({ show: 77, force: true });
       await assert.rejects(client.getShow(77), { status: 'show_not_found' });
-      await assert.rejects(client.apply({ operation: 'create_show', show: 77 }), { status: 'show_deleted' });
+      await assert.rejects(client.applyEvent({ operation: 'create_show', show: 77 }), { status: 'show_deleted' });
     });
 
     it('runs a presale by price level', async (context) => {
       const client = await connectClient(context, cluster.getClientConfig());
       const show = 40;
       const seats = { show, section: 1, seat: 0, quantity: 10 };
-      await client.applyAll([
+      await client.applyChain([
         { operation: 'create_show', show },
         { operation: 'create_section', show, section: 0, value: 10 },
         { operation: 'create_section', show, section: 1, value: 10 },
@@ -301,7 +308,7 @@ for (const usesTls of [false, true]) {
       const client = await connectClient(context, cluster.getClientConfig());
       const order = createOrder();
       for (const show of [41, 42, 43]) {
-        await client.applyAll([
+        await client.applyChain([
           { operation: 'create_show', show },
           { operation: 'create_pool', show, section: 0, value: 10 },
           { operation: 'hold', show, section: 0, seat: 0, quantity: 2, ...order },
@@ -335,14 +342,14 @@ for (const usesTls of [false, true]) {
       const client = await connectClient(context, cluster.getClientConfig());
       const order = createOrder();
       for (const show of [44, 45]) {
-        await client.applyAll([
+        await client.applyChain([
           { operation: 'create_show', show },
           { operation: 'create_pool', show, section: 0, value: 10 },
           { operation: 'hold', show, section: 0, seat: 0, quantity: 1, ...order },
         ]);
       }
       await client.confirmReservation(order);
-      await client.applyAll([{ operation: 'refund_reservation', show: 45, ...order }]);
+      await client.applyChain([{ operation: 'refund_reservation', show: 45, ...order }]);
       assert.deepEqual(
         (await client.getReservation(order.reservationId)).map(({ show }) => show),
         [44],
@@ -352,7 +359,7 @@ for (const usesTls of [false, true]) {
     it('rejects a search that lists a pool', async (context) => {
       const client = await connectClient(context, cluster.getClientConfig());
       const show = 61;
-      await client.applyAll([
+      await client.applyChain([
         { operation: 'create_show', show },
         { operation: 'create_pool', show, section: 0, value: 10 },
         { operation: 'create_section', show, section: 1, value: 10 },
@@ -365,7 +372,7 @@ for (const usesTls of [false, true]) {
     it('numbers the tickets of a pool within each reservation', async (context) => {
       const client = await connectClient(context, cluster.getClientConfig());
       const pool = { show: 2, section: 0 };
-      await client.applyAll([
+      await client.applyChain([
         { operation: 'create_show', show: 2 },
         { operation: 'create_pool', ...pool, value: 10 },
       ]);
@@ -401,7 +408,7 @@ for (const usesTls of [false, true]) {
     if (usesTls) {
       it('keeps the reservations of sales channels apart', async (context) => {
         const admin = await connectClient(context, cluster.getClientConfig());
-        await admin.applyAll([
+        await admin.applyChain([
           { operation: 'create_show', show: 46 },
           { operation: 'create_section', show: 46, section: 0, value: 10 },
         ]);
@@ -534,7 +541,7 @@ describe('a cluster with a minimal reply cache and a short session timeout', () 
       disableDiscovery: true,
     });
     const pool = { show: 2, section: 0 };
-    await client.applyAll([
+    await client.applyChain([
       { operation: 'create_show', show: 2 },
       { operation: 'create_pool', ...pool, value: 1 },
     ]);

@@ -15,9 +15,9 @@ describe('HttpClient', { timeout: 120_000 }, () => {
   let reader: HttpClient;
 
   const createShow = async (show: number) => {
-    await client.apply({ operation: 'create_show', show });
-    await client.apply({ operation: 'create_section', show, section: 0, value: 50_000 });
-    await client.apply({ operation: 'set_section_label', show, section: 0, label: 'Stalls' });
+    await client.applyEvent({ operation: 'create_show', show });
+    await client.applyEvent({ operation: 'create_section', show, section: 0, value: 50_000 });
+    await client.applyEvent({ operation: 'set_section_label', show, section: 0, label: 'Stalls' });
   };
   const holdSeat = (show: number, seat: number, customerId = createId()) =>
     client.hold({ show, section: 0, seat, quantity: 1, reservationId: createId(), customerId });
@@ -103,9 +103,9 @@ describe('HttpClient', { timeout: 120_000 }, () => {
     await createShow(12);
     const seat = { show: 12, section: 0, seat: 0, quantity: 1 };
     const [reservationId, operationId] = [createId(), createId()];
-    await client.apply({ operation: 'set_seat_class', ...seat, priceLevel: 'A' });
+    await client.applyEvent({ operation: 'set_seat_class', ...seat, priceLevel: 'A' });
     await client.hold({ ...seat, reservationId, customerId: createId() });
-    await client.apply({ operation: 'confirm', ...seat, reservationId, operationId });
+    await client.applyEvent({ operation: 'confirm', ...seat, reservationId, operationId });
     const batches = await collectItems(reader.subscribe({ show: 12, follow: false }));
     const change = batches.flatMap(({ changes }) => changes).at(-1);
     assert.deepEqual(

@@ -80,6 +80,9 @@ describe('operations', () => {
       () => operations.scanSeats({ ...seats, seat: absent }),
       () => operations.getAvailability({ show: 1, section: absent }),
       () => operations.getShow(absent),
+      () => operations.applyEvent({ ...seats, operation: 'refund', seat: absent }),
+      () => operations.applyChain([{ operation: 'refund_reservation', reservationId: createId(), show: absent }]),
+      () => operations.confirmPayment({ ...seats, paymentId: undefined as unknown as string }),
       () => operations.resolveSection(absent, 'Stalls'),
       () => operations.resolveSeat({ show: 1, section: absent }, 'A', '1'),
     ]) {

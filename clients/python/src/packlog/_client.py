@@ -18,6 +18,7 @@ from ._directory import DEFAULT_SILENCE_TIMEOUT
 from ._exchange import exchange_messages
 from ._feed import ChangeBatch, Feed, FeedOptions
 from ._history import HISTORY_HEADER
+from ._payment import build_confirmation, convert_payment_errors
 from ._policy import DEFAULT_TIMEOUT, Attempt, BackgroundTask, Failure, Policy, Response, Steps, describe_exception
 from ._requests import Request, build_chain, build_list, build_operation, build_read, build_seat_read
 from ._seat_maps import merge_seat_maps
@@ -82,6 +83,17 @@ class Client:
     ) -> list[Result]:
         """Applies 1 to 64 events as one chain: all of them or none."""
         return self._call(build_chain(events, idempotency_key), timeout)
+
+    def confirm_payment(
+        self, *, show: int, reservation_id: UUID, payment_id: UUID, timeout: float | None = None
+    ) -> Result:
+        """Sells the seats that a reservation holds in a show, with `payment_id` as the operation ID.
+
+        The outcome describes the payment, with all its deliveries: capture it after a result, void it after
+        RejectionError, and repeat the call after OutcomeUnknownError.
+        """
+        with convert_payment_errors():
+            return self.apply(build_confirmation(show, reservation_id, payment_id), timeout=timeout)
 
     def get_reservation(self, reservation_id: UUID, *, timeout: float | None = None) -> Reservation:
         """Reads the seats of a reservation."""

@@ -18,6 +18,7 @@ interface Arguments {
   row: string;
   seat: string;
   reservationId: string;
+  paymentId: string;
   customerId?: string;
   start: string;
   until?: string;
@@ -74,9 +75,11 @@ const calls = {
   list_names: () => ({ statuses: listNames(packlog.STATUS_CODES), operations: listNames(packlog.OPERATION_CODES) }),
   async apply({ event }: Arguments) {
     if (event.saleState !== undefined) return client.setSaleState(event.show, event.saleState);
+    if (event.operationId !== undefined) return describeSeat(await client.applyEvent(convertEvent(event)));
     return describeSeat(await client[METHOD_NAMES[event.operation as keyof typeof METHOD_NAMES]](convertEvent(event)));
   },
-  apply_all: ({ events }: Arguments) => client.applyAll(events.map(convertEvent)),
+  confirm_payment: (payment: Arguments) => client.confirmPayment(payment),
+  apply_all: ({ events }: Arguments) => client.applyChain(events.map(convertEvent)),
   async get_reservation({ reservationId }: Arguments) {
     return { seats: (await client.getReservation(reservationId)).map(describeSeat) };
   },

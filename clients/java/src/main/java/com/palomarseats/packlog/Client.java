@@ -9,8 +9,10 @@ import com.palomarseats.packlog.Models.SeatMap;
 import com.palomarseats.packlog.Models.Show;
 import com.palomarseats.packlog.Models.ShowAvailability;
 import com.palomarseats.packlog.Models.ShowPage;
+import com.palomarseats.packlog.Models.Status;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 
 /**
@@ -20,6 +22,10 @@ import java.util.UUID;
 public class Client implements AutoCloseable {
   /** A replica may copy the snapshot of a list for 3 s. */
   private static final int LIST_SILENCE_MILLIS = 4000;
+  /** The rejections of confirm_reservation that the cluster records under the operation ID. */
+  private static final Set<Status> FINAL_PAYMENT_STATUSES = Set.of(
+      Status.ALREADY_CONFIRMED, Status.HOLD_EXPIRED, Status.HOLD_SUSPENDED, Status.RESERVATION_ENDED,
+      Status.RESERVATION_NOT_FOUND, Status.SHOW_CANCELLED, Status.SHOW_NOT_FOUND);
 
   private final ClientConfig config;
   private final Transport transport;
@@ -64,6 +70,25 @@ public class Client implements AutoCloseable {
   /** Applies a chain with an Idempotency-Key. */
   public List<Result> applyAll(List<? extends Event> events, String idempotencyKey) {
     return transport.runCall(Request.buildChain(events, idempotencyKey), config.timeout());
+  }
+
+  /**
+   * Sells the seats that a reservation holds in a show, with paymentId as the operation ID. The outcome describes the
+   * payment, with all its deliveries: capture it after a result, void it after {@link RejectionException}, and repeat
+   * the call after {@link OutcomeUnknownException}.
+   */
+  public Result confirmPayment(long show, UUID reservationId, UUID paymentId) {
+    if (paymentId == null || paymentId.equals(new UUID(0, 0))) {
+      throw new IllegalArgumentException("paymentId is " + paymentId + ", expected the nonzero ID of the payment");
+    }
+    try {
+      return apply(new Events.ConfirmReservation(reservationId).withShow(show).withOperationId(paymentId));
+    } catch (NotAppliedException error) {
+      if (error instanceof RejectionException rejection && FINAL_PAYMENT_STATUSES.contains(rejection.getStatus())) {
+        throw error;
+      }
+      throw new OutcomeUnknownException(error.getCode(), "the payment is undecided after " + error.getMessage());
+    }
   }
 
   /** Reads the seats of a reservation. */

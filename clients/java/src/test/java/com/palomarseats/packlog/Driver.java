@@ -148,6 +148,8 @@ public final class Driver {
       case "apply" -> client.withTimeout(Duration.ofMillis(arguments.path("timeout_ms").asLong(30_000)))
           .apply(parseEvent(arguments.get("event")), arguments.path("idempotency_key").textValue());
       case "apply_all" -> applyAll(arguments.get("events"));
+      case "confirm_payment" ->
+          client.confirmPayment(show, getId(arguments, "reservation_id"), getId(arguments, "payment_id"));
       case "get_reservation" -> client.getReservation(getId(arguments, "reservation_id"));
       case "get_seat" -> client.getSeat(
           show, arguments.get("section").asText(), arguments.get("row").asText(), arguments.get("seat").asText());
@@ -171,6 +173,8 @@ public final class Driver {
     } catch (PacklogException error) {
       String outcome = error instanceof NotAppliedException ? "not_applied" : "unknown";
       answer.putAll(Map.of("error", outcome, "code", error.getCode(), "message", error.getMessage()));
+    } catch (IllegalArgumentException error) {
+      answer.putAll(Map.of("error", "not_applied", "code", "invalid_argument", "message", error.toString()));
     } catch (ReflectiveOperationException | RuntimeException error) {
       answer.putAll(Map.of("error", "unexpected", "message", error.toString()));
     }
