@@ -314,7 +314,7 @@ func (c *coordinator) connectClients(ctx context.Context, layout venue.Layout) e
 		assignment.FlushInterval = remoteFlushInterval
 	}
 	assignment.FloodGroupMask, assignment.FloodStreamCount = c.workers.separateFlood(c.workload)
-	assignment.OrderCount = c.options.estimateOrderCount()
+	assignment.OrderCount, assignment.CallCount = c.options.estimateOrderCount(), c.options.estimateCallCount()
 	if err := c.workers.sendAssignments(assignment); err != nil {
 		return err
 	}
@@ -363,7 +363,7 @@ func (c *coordinator) runSchedule(ctx context.Context, start time.Duration, phas
 	const drainMargin = 10 * time.Second
 	schedule := generator.Schedule{
 		Start: start, Phases: phases,
-		DrainTimeout: workload.ConvertMilliseconds(c.workload.Clients.QueueTimeoutMs) + drainMargin,
+		DrainTimeout: c.workload.Clients.GetMaxQueueTime() + drainMargin,
 	}
 	if err := c.workers.broadcastMessage(control.Message{Schedule: &schedule}); err != nil {
 		return err
@@ -371,6 +371,11 @@ func (c *coordinator) runSchedule(ctx context.Context, start time.Duration, phas
 	duration := (&workload.Workload{Phases: phases}).GetDuration()
 	if err := c.workers.waitForWorkers(ctx, duration+schedule.DrainTimeout+commandTimeout); err != nil {
 		return err
+	}
+	if c.pipeline.countsExecutions {
+		if err := c.pipeline.inspectChecker(ctx, (*checker.Checker).ReplayPendingRequests); err != nil {
+			return err
+		}
 	}
 	return errors.Join(c.pipeline.waitForMetrics(ctx), c.waitForConsumers(ctx))
 }

@@ -32,7 +32,7 @@ func (pool *workerPool) separateFlood(w *workload.Workload) (groupMask uint64, s
 		streamCount += handle.hello.ThreadCount
 	}
 	if groupMask == 0 || streamCount == 0 || otherRate == 0 ||
-		otherRate > requestsPerSPerThread*float64(pool.getThreadCount()-streamCount) {
+		otherRate*generatorCosts.binary/1e6 > maxLoopUtilization*float64(pool.getThreadCount()-streamCount) {
 		return 0, 0
 	}
 	return groupMask, streamCount

@@ -6,21 +6,15 @@
 package bench
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"net"
-	"slices"
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/network/eventloop"
 	"github.com/palomar-seats/packlog/internal/node/config"
-	"github.com/palomar-seats/packlog/internal/node/server"
 	"github.com/palomar-seats/packlog/internal/protocol/clientcore"
 	"github.com/palomar-seats/packlog/tools/bench/control"
-	"github.com/palomar-seats/packlog/tools/bench/worker"
 	"github.com/palomar-seats/packlog/tools/bench/workload"
 )
 
@@ -132,176 +126,4 @@ func (options *Options) validate() error {
 		}
 	}
 	return options.Workload.Validate()
-}
-
-// Sizing of the local processes. A request costs the generator and the gateway about the same CPU
-// time, nearly all of it in the kernel's socket code. journal/071-generator-cpu.md has the figures.
-const (
-	// These rates leave an event loop about a third idle.
-	requestsPerSPerThread, requestsPerSPerTCPThread = 40_000, 33_000
-	// spareThreadCount are added for each failing gateway while the replicas keep their CPUs, and at least once.
-	// They are for handshakes, probes and the backlog, since real clients do not share a CPU (journal/421-stalls.md).
-	spareThreadCount = 2
-	// requestsPerSPerGateway leaves the uplink of a gateway process half idle (journal/410-background-writes.md).
-	requestsPerSPerGateway = 650_000
-	// minClientsPerThread applies to few, deeply pipelined clients. More threads would only make
-	// smaller writes, and take the cores from the replicas.
-	minClientsPerThread               = 32
-	minPipelinedRequestsPerSPerClient = 1000
-	// The generator and the gateways each get at most this fraction of the cores. With datagrams a gateway saves
-	// more CPU time than the generator, which then gets datagramCoreShift more and the gateways as much less.
-	maxThreadsPerCore, datagramCoreShift = 3.0 / 8, 1.0 / 16
-	// gatewayFillFraction of a descriptor limit covers a gateway's reserve and uneven reconnections.
-	gatewayFillFraction = 0.8
-	// httpClientsPerGateway leaves room for the readers within the default max_http_connection_count.
-	httpClientsPerGateway = 6000
-	// httpLoopFactor adds the CPUs of the HTTP handlers (journal/checks/2290-tour-on-one-machine.md).
-	httpLoopFactor = 1.25
-)
-
-// plan is the number of local processes and threads.
-type plan struct {
-	workerCount, threadsPerWorker int
-	gatewayCount, loopsPerGateway int
-	// neededLoopCount is the number of gateway loops before it is rounded up to a multiple of gatewayCount. It is 0
-	// unless gateways fail.
-	neededLoopCount int
-	placement
-}
-
-// hasSimultaneousArrivals reports whether the phase's peak rate is unbounded.
-func hasSimultaneousArrivals(phase workload.Phase) bool {
-	return phase.Arrival == workload.ArrivalBurst || phase.InitialRequestsPerClient > 0 ||
-		phase.InitialReconnectFraction > 0
-}
-
-func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }
-
-// roundUpProcessCount returns the least count from minCount that divides threadCount, if the threads
-// are enough to be pinned. Rounding up the threads of each process instead would take the replicas' CPUs.
-func roundUpProcessCount(minCount, threadCount int) int {
-	for count := minCount; threadCount >= minPinnedLoopCount &&
-		count <= min(threadCount, workload.MaxGatewayCount); count++ {
-		if threadCount%count == 0 {
-			return count
-		}
-	}
-	return minCount
-}
-
-// estimateThreadCount returns the loops that the peak needs in the generator, and again in the gateways.
-func (options *Options) estimateThreadCount() float64 {
-	if options.FindMaxRate || slices.ContainsFunc(options.Workload.Phases, hasSimultaneousArrivals) {
-		return math.Inf(1)
-	}
-	ratePerThread := float64(requestsPerSPerThread)
-	if options.Transport == clientcore.TransportTCP {
-		ratePerThread = requestsPerSPerTCPThread
-	}
-	threadCount := math.Ceil(options.Workload.GetPeakRate() / ratePerThread)
-	if threadCount > minPinnedLoopCount/2 {
-		return max(threadCount, minPinnedLoopCount)
-	}
-	return threadCount
-}
-
-// isDeeplyPipelined reports whether the clients are so busy that each write carries several requests.
-func (options *Options) isDeeplyPipelined() bool {
-	return options.Workload.GetPeakRate() >= minPipelinedRequestsPerSPerClient*float64(options.Workload.Clients.Count)
-}
-
-// estimateOrderCount returns generator.Assignment.OrderCount.
-func (options *Options) estimateOrderCount() int {
-	const maxOrderCount = 8 << 20
-	orderCount := 0.0
-	for _, phase := range options.Workload.Phases {
-		if checkout := phase.Traffic.Checkout; checkout != nil {
-			orderCount = max(orderCount, phase.RequestsPerS*(checkout.MinDelayS+checkout.MaxDelayS)/4)
-		}
-	}
-	if !options.IsNullServer {
-		orderCount = min(orderCount, float64(options.Workload.Inventory.GetSeatCount()/3))
-	}
-	return int(min(orderCount, maxOrderCount))
-}
-
-// countLoops returns the numbers of generator threads and gateway loops on coreCount cores.
-func (options *Options) countLoops(coreCount int) (threadCount, loopCount int) {
-	neededCount := min(options.estimateThreadCount(), float64(options.Workload.Clients.Count/minClientsPerThread))
-	maxCount, shift := float64(coreCount)*maxThreadsPerCore, math.Floor(float64(coreCount)*datagramCoreShift)
-	// HTTP handlers use the CPU time that datagrams save a gateway.
-	if options.Transport == clientcore.TransportTCP || options.Workload.Clients.CountHTTPClients() > 0 {
-		shift = 0
-	}
-	neededThreadCount := neededCount
-	if neededCount >= minPinnedLoopCount && (len(options.Workload.Faults) > 0 || !options.isDeeplyPipelined()) {
-		idleCoreCount := float64(coreCount-options.Workload.ReplicaCount*minOwnCPUCount) - 2*neededCount
-		neededThreadCount += max(spareThreadCount,
-			min(float64(spareThreadCount*options.Workload.CountFailingGateways()), idleCoreCount))
-	}
-	if options.Workload.Clients.CountHTTPClients() > 0 {
-		neededCount *= httpLoopFactor
-	}
-	if options.isDeeplyPipelined() && options.Workload.GetPeakRate() > stagedRate && neededCount > maxCount {
-		// A busy gateway makes larger writes, so further loops would only take the replicas' CPUs. The generator's lag
-		// is the time of one write and one read for each client of a thread.
-		shift *= 2
-		maxCount = min(maxCount, max(float64(coreCount-options.Workload.ReplicaCount*stagedCPUCount)/2, maxCount/2))
-	}
-	return max(1, int(min(neededThreadCount, maxCount+shift))), max(1, int(min(neededCount, maxCount-shift)))
-}
-
-// countProcesses returns the number of processes that hold the clients' connections. Standby connections
-// add processes only up to threadCount, since further ones would take the replicas' CPUs.
-func countProcesses(clientCount, connectionsPerProcess, threadCount int) int {
-	countWithStandbys := divideRoundingUp(2*clientCount, connectionsPerProcess)
-	return max(divideRoundingUp(clientCount, connectionsPerProcess), min(countWithStandbys, threadCount))
-}
-
-func (options *Options) makePlan() (plan, error) {
-	if options.SendsPacks {
-		return options.makePackPlan()
-	}
-	maxClientsPerProcess, err := worker.GetMaxClientCount()
-	if err != nil {
-		return plan{}, err
-	}
-	clientCount := options.Workload.Clients.Count
-	threadCount, loopCount := options.countLoops(eventloop.GetCoreCount())
-
-	p := plan{workerCount: options.WorkerCount}
-	if p.workerCount == 0 {
-		// The margin covers the rounding of the clients per thread.
-		p.workerCount = countProcesses(clientCount, max(1, maxClientsPerProcess-maxClientsPerProcess/64), threadCount)
-		p.workerCount = roundUpProcessCount(p.workerCount, threadCount)
-	}
-	p.threadsPerWorker = divideRoundingUp(cmp.Or(options.ThreadCount, threadCount), p.workerCount)
-
-	// A datagram connection needs no descriptor in a gateway, so no client count adds a loop.
-	clientsPerGateway := int(float64(maxClientsPerProcess) * gatewayFillFraction)
-	p.gatewayCount = min(divideRoundingUp(clientCount, clientsPerGateway), loopCount)
-	if options.Transport == clientcore.TransportTCP {
-		p.gatewayCount = countProcesses(clientCount, clientsPerGateway, loopCount)
-	} else if options.Workload.Clients.CountHTTPClients() > 0 {
-		p.gatewayCount = 1 // Each process decodes every seat map, and has its own garbage collections.
-	}
-	p.gatewayCount = max(p.gatewayCount,
-		divideRoundingUp(options.Workload.Clients.CountHTTPClients(), min(httpClientsPerGateway, clientsPerGateway)))
-	// The clients of the gateways that fail must fit the others.
-	if failingCount := options.Workload.CountFailingGateways(); failingCount > 0 || options.HasRandomFaults {
-		p.gatewayCount = max(p.gatewayCount+max(failingCount, 1), options.Workload.GetMinimumGatewayCount())
-		p.neededLoopCount = loopCount
-	}
-	p.gatewayCount = max(p.gatewayCount, divideRoundingUp(loopCount, server.MaxDefaultGatewayLoopCount))
-	if clientCount/minClientsPerThread <= loopCount || options.isDeeplyPipelined() { // They can saturate an uplink.
-		uplinkCount := int(math.Ceil(options.Workload.GetPeakRate() / requestsPerSPerGateway))
-		p.gatewayCount = max(p.gatewayCount, min(uplinkCount, loopCount))
-	}
-	p.gatewayCount = roundUpProcessCount(p.gatewayCount, loopCount)
-	if options.GatewayCount != nil {
-		p.gatewayCount = *options.GatewayCount
-	}
-	p.loopsPerGateway = divideRoundingUp(loopCount, cmp.Or(p.gatewayCount, options.Workload.ReplicaCount))
-	p.placement, err = options.makePlacement(p)
-	return p, err
 }

@@ -22,6 +22,8 @@ func (options *Options) validatePacks() error {
 	case options.HasRandomFaults || len(options.Workload.Faults) > 0 && !options.FindMaxRate ||
 		slices.ContainsFunc(options.Workload.Clients.Groups, isMisbehaving):
 		return errors.New("--packs needs a workload without faults whose groups have behavior normal")
+	case options.Workload.Clients.CallTimeoutMs != 0:
+		return errors.New("--packs needs a workload without clients.call_timeout_ms")
 	}
 	return nil
 }

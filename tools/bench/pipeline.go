@@ -39,6 +39,8 @@ type pipeline struct {
 	aggregator *measure.Aggregator
 	// checker is nil for a null server. Only checkStage uses it.
 	checker *checker.Checker
+	// countsExecutions says that the checker supplies late_execution_fraction.
+	countsExecutions bool
 	// lookups is nil without Shape.HasHTTPClients. Only checkStage uses it.
 	lookups *lookupCounter
 	// file is nil unless the history is recorded.
@@ -66,6 +68,9 @@ func newPipeline(options *Options, shape history.Shape, usesIdleTime bool) (*pip
 	if !options.IsNullServer {
 		p.checker = checker.New(shape)
 		p.checker.ExpectConsumers(options.getConsumerCount(), p.aggregator.AddFeedLags)
+		if p.countsExecutions = options.Workload.Clients.CallTimeoutMs != 0 && shape.IsExclusive; p.countsExecutions {
+			p.checker.CountExecutions(p.aggregator.AddExecutions)
+		}
 		if options.hasReaders() {
 			p.checker.ExpectCachedReads()
 		}

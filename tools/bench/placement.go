@@ -6,6 +6,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/network/eventloop"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/platform/affinity"
+	"github.com/palomar-seats/packlog/tools/bench/workload"
 )
 
 const (
@@ -15,8 +16,7 @@ const (
 	// execution and log are then all busy (journal/141-overload.md).
 	stagedRate     = 1_000_000
 	stagedCPUCount = 4
-	// Each replica gets CPUs of its own if it can have minOwnCPUCount, and the coordinator and the consumers
-	// coordinatorCPUCount.
+	// Each replica gets an equal share of CPUs to itself if it can have minOwnCPUCount, and coordinatorCPUCount remain.
 	minOwnCPUCount, coordinatorCPUCount = 3, 3
 	// minPinnedLoopCount is the number of generator threads from which the loops get their own CPUs.
 	// Below it most CPUs are idle, and two benchmarks on one machine would compete for the same ones.
@@ -29,7 +29,7 @@ const (
 type placement struct {
 	nodeCPUs   map[config.NodeID][]int
 	workerCPUs map[int][]int
-	// sharedCPUs are those of the coordinator, the consumers and the replicas that have none of their own.
+	// sharedCPUs are those of the coordinator and the consumers. Without cpu_counts.replica, the replicas use them too.
 	sharedCPUs []int
 	// pinsExecution says that each replica's first CPU is its own, and the others are sharedCPUs.
 	pinsExecution bool
@@ -46,7 +46,7 @@ func (options *Options) makePlacement(p plan) (placement, error) {
 	if options.SharesCPUs || options.hasRunningCluster() || eventloop.GetCoreCount() < len(cpus) {
 		return placement{}, nil
 	}
-	result := assignCPUs(cpus, p, options.Workload.ReplicaCount, options.Workload.GetPeakRate())
+	result := assignCPUs(cpus, p, options.Workload)
 	// A replica that is added replays at full speed, so it may use every idle CPU.
 	for index := options.Workload.ReplicaCount; result.nodeCPUs != nil &&
 		index < options.Workload.GetTotalReplicaCount(); index++ {
@@ -59,49 +59,75 @@ func (options *Options) makePlacement(p plan) (placement, error) {
 	return result, nil
 }
 
-func assignCPUs(allCPUs []int, p plan, replicaCount int, peakRate float64) placement {
+// cpuList hands out CPUs from its start.
+type cpuList []int
+
+func (list *cpuList) takeCPUs(count int) (taken []int) {
+	taken, *list = (*list)[:count], (*list)[count:]
+	return taken
+}
+
+func assignCPUs(allCPUs []int, p plan, w *workload.Workload) placement {
 	generatorCount, gatewayCount := p.workerCount*p.threadsPerWorker, p.gatewayCount*p.loopsPerGateway
-	if gatewayCount == 0 || generatorCount < minPinnedLoopCount || len(allCPUs) < generatorCount+gatewayCount {
-		return placement{}
-	}
-	cpus := allCPUs
-	takeCPUs := func(count int) (taken []int) {
-		taken, cpus = cpus[:count], cpus[count:]
-		return taken
-	}
 	result := placement{nodeCPUs: map[config.NodeID][]int{}, workerCPUs: map[int][]int{}}
 	// Loops that only round up each gateway's count must not take CPUs that the replicas need
 	// (journal/5180-faults-at-the-peak.md).
 	result.gatewaysShareCPUs = p.neededLoopCount > 0 && p.neededLoopCount < gatewayCount &&
-		len(allCPUs)-generatorCount-gatewayCount < replicaCount*minOwnCPUCount
+		(w.CPUCounts.Gateways > 0 || len(allCPUs)-generatorCount-gatewayCount < w.ReplicaCount*minOwnCPUCount)
+	if result.gatewaysShareCPUs {
+		gatewayCount = p.neededLoopCount
+	}
+	if w.CPUCounts == (workload.CPUCounts{}) && (gatewayCount == 0 || generatorCount < minPinnedLoopCount) ||
+		len(allCPUs) < generatorCount+gatewayCount+w.ReplicaCount*w.CPUCounts.Replica {
+		return placement{}
+	}
+	cpus := cpuList(allCPUs)
 	var gatewayCPUs []int
 	for index := range p.gatewayCount {
 		if !result.gatewaysShareCPUs {
-			gatewayCPUs = takeCPUs(p.loopsPerGateway)
+			gatewayCPUs = cpus.takeCPUs(p.loopsPerGateway)
 		} else if index == 0 {
-			gatewayCPUs = takeCPUs(p.neededLoopCount)
+			gatewayCPUs = cpus.takeCPUs(gatewayCount)
 		}
 		result.nodeCPUs[config.NewGatewayID(index)] = gatewayCPUs
 	}
 	for index := range p.workerCount {
-		result.workerCPUs[index] = takeCPUs(p.threadsPerWorker)
+		result.workerCPUs[index] = cpus.takeCPUs(p.threadsPerWorker)
 	}
-	if len(cpus) < minReplicaCPUCount || peakRate > stagedRate && len(cpus) < replicaCount*stagedCPUCount {
-		cpus = allCPUs
-	}
-	ownCPUCount := (len(cpus) - coordinatorCPUCount) / replicaCount
-	hasOwnCPUs := len(cpus) < len(allCPUs) && ownCPUCount >= minOwnCPUCount && peakRate <= stagedRate
-	// Otherwise execution may stay on the CPU of the disk's interrupts (journal/4070-prepares-paced-by-execution.md).
-	result.pinsExecution = !hasOwnCPUs && len(cpus) < len(allCPUs) && len(cpus) >= replicaCount*minOwnCPUCount
-	sharedCPUs := cpus[min(replicaCount, len(cpus)):]
-	for index := range replicaCount {
-		result.nodeCPUs[config.NewReplicaID(index)] = cpus
-		if hasOwnCPUs {
-			result.nodeCPUs[config.NewReplicaID(index)] = takeCPUs(ownCPUCount)
-		} else if result.pinsExecution {
-			result.nodeCPUs[config.NewReplicaID(index)] = slices.Concat(takeCPUs(1), sharedCPUs)
+	if w.CPUCounts.Replica > 0 {
+		for index := range w.ReplicaCount {
+			result.nodeCPUs[config.NewReplicaID(index)] = cpus.takeCPUs(w.CPUCounts.Replica)
 		}
+		if result.sharedCPUs = cpus; len(cpus) == 0 {
+			result.sharedCPUs = allCPUs[gatewayCount:][:generatorCount]
+		}
+		return result
 	}
-	result.sharedCPUs = cpus
+	if len(cpus) < minReplicaCPUCount || w.GetPeakRate() > stagedRate && len(cpus) < w.ReplicaCount*stagedCPUCount {
+		if cpus = allCPUs; w.CPUCounts.Gateways > 0 {
+			cpus = allCPUs[gatewayCount:]
+		}
+		result.assignReplicaCPUs(cpus, w.ReplicaCount, 0)
+		return result
+	}
+	ownCPUCount := (len(cpus) - coordinatorCPUCount) / w.ReplicaCount
+	if ownCPUCount < minOwnCPUCount {
+		ownCPUCount = min(len(cpus)/(w.ReplicaCount*minOwnCPUCount), 1)
+	}
+	result.assignReplicaCPUs(cpus, w.ReplicaCount, ownCPUCount)
 	return result
+}
+
+// assignReplicaCPUs gives each replica ownCPUCount of cpus, and the use of the remaining ones.
+func (result *placement) assignReplicaCPUs(cpus cpuList, replicaCount, ownCPUCount int) {
+	result.sharedCPUs = cpus[replicaCount*ownCPUCount:]
+	// Execution must not stay on the last CPU, which takes the disk's interrupts
+	// (journal/4070-prepares-paced-by-execution.md).
+	sharedCPUs := result.sharedCPUs
+	if result.pinsExecution = ownCPUCount == 1; ownCPUCount > 1 {
+		sharedCPUs = sharedCPUs[:len(sharedCPUs)-1]
+	}
+	for index := range replicaCount {
+		result.nodeCPUs[config.NewReplicaID(index)] = slices.Concat(cpus.takeCPUs(ownCPUCount), sharedCPUs)
+	}
 }

@@ -1,11 +1,74 @@
 package bench
 
 import (
+	"maps"
 	"slices"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/tools/bench/workload"
 )
+
+func newSizedWorkload(replicaCount int, peakRate float64) *workload.Workload {
+	return &workload.Workload{ReplicaCount: replicaCount, Phases: []workload.Phase{{RequestsPerS: peakRate}}}
+}
+
+// placeWorkload plans an example workload for 32 CPUs.
+func placeWorkload(t *testing.T, name, profile string, overrides workload.Overrides) plan {
+	w, err := workload.Load("../../workloads/"+name+".json", profile)
+	require.NoError(t, err)
+	require.NoError(t, w.ApplyOverrides(overrides))
+	cpus := make([]int, 32)
+	for cpu := range cpus {
+		cpus[cpu] = cpu
+	}
+	p := (&Options{Workload: w}).planProcesses(len(cpus), 19_600)
+	p.placement = assignCPUs(cpus, p, w)
+	return p
+}
+
+func TestCPUCountsConfineTheNodes(t *testing.T) {
+	for profile, expected := range map[string]workload.CPUCounts{
+		workload.ProfileSingleMachine: {Replica: 3, Gateways: 2}, "replica_bound": {Replica: 1, Gateways: 10},
+	} {
+		p := placeWorkload(t, "surge", profile, workload.Overrides{})
+		cpus, gatewayCPUCount := slices.Concat(slices.Collect(maps.Values(p.workerCPUs))...), 0
+		for id, nodeCPUs := range p.nodeCPUs {
+			if cpus = append(cpus, nodeCPUs...); id.Kind == config.KindGateway {
+				gatewayCPUCount += len(nodeCPUs)
+			} else if len(nodeCPUs) != expected.Replica {
+				t.Errorf("%s: %v has the CPUs %v, expected %d", profile, id, nodeCPUs, expected.Replica)
+			}
+		}
+		cpus = slices.Sorted(slices.Values(append(cpus, p.sharedCPUs...)))
+		if gatewayCPUCount != expected.Gateways || len(cpus) != 32 || len(slices.Compact(cpus)) != 32 ||
+			len(p.sharedCPUs) > coordinatorCPUCount+1 {
+			t.Errorf("%s has the placement %+v, expected %+v and one role for each CPU", profile, p.placement, expected)
+		}
+	}
+}
+
+func TestCPUCountsMustFitTheMachine(t *testing.T) {
+	w := loadScaledWorkload(t, "surge", 1, 100)
+	w.CPUCounts.Replica = 1024
+	_, err := (&Options{Workload: w}).makePlan()
+	require.ErrorText(t, err, "too few for cpu_counts")
+	_, err = (&Options{Workload: w, SharesCPUs: true}).makePlan()
+	require.NoError(t, err)
+}
+
+func TestLoopsFollowTheCostOfTheTraffic(t *testing.T) {
+	overrides := workload.Overrides{RequestsPerS: new(160_000.0)}
+	binary := placeWorkload(t, "on_sale", workload.ProfileSingleMachine, overrides)
+	http := placeWorkload(t, "storefront", workload.ProfileSingleMachine, overrides)
+	if threadCount := binary.workerCount * binary.threadsPerWorker; threadCount < 6 {
+		t.Errorf("160,000 requests/s have %d generator threads, expected at least 6", threadCount)
+	}
+	if http.gatewayCount*http.loopsPerGateway < 2*binary.gatewayCount*binary.loopsPerGateway {
+		t.Errorf("the plans are %+v and %+v, expected twice the gateway loops for HTTP", binary, http)
+	}
+}
 
 func TestAssignCPUs(t *testing.T) {
 	cpus := make([]int, 32)
@@ -18,7 +81,7 @@ func TestAssignCPUs(t *testing.T) {
 		peakRate                                float64
 		expectedReplicaCPUs                     []int
 	}{
-		{"each replica has its own CPUs", 10, 10, 3, 400_000, []int{20, 21, 22}},
+		{"each replica has its own CPUs", 10, 10, 3, 400_000, []int{20, 21, 22, 29, 30}},
 		{"execution has its own CPU", 12, 10, 3, 400_000, slices.Concat(cpus[22:23], cpus[25:])},
 		{"replicas share the remaining CPUs", 12, 12, 6, 400_000, cpus[24:]},
 		{"too few CPUs remain", 13, 16, 3, 400_000, cpus},
@@ -29,7 +92,7 @@ func TestAssignCPUs(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			p := plan{workerCount: test.workerCount, threadsPerWorker: 1, gatewayCount: test.gatewayCount,
 				loopsPerGateway: 1}
-			actual := assignCPUs(cpus, p, test.replicaCount, test.peakRate)
+			actual := assignCPUs(cpus, p, newSizedWorkload(test.replicaCount, test.peakRate))
 			replicaCPUs := actual.nodeCPUs[config.NewReplicaID(0)]
 			if !slices.Equal(replicaCPUs, test.expectedReplicaCPUs) {
 				t.Errorf("replica 0 has the CPUs %v, expected %v", replicaCPUs, test.expectedReplicaCPUs)
@@ -61,7 +124,7 @@ func TestGatewaysShareCPUsIfTheReplicasNeedThem(t *testing.T) {
 		replicaCount                             int
 		expectedGatewayCPUs, expectedReplicaCPUs []int
 	}{{3, cpus[10:12], slices.Concat(cpus[22:23], cpus[25:])}, {5, cpus[:8], cpus[18:]}} {
-		actual := assignCPUs(cpus, p, test.replicaCount, 300_000)
+		actual := assignCPUs(cpus, p, newSizedWorkload(test.replicaCount, 300_000))
 		gatewayCPUs, replicaCPUs := actual.nodeCPUs[config.NewGatewayID(5)], actual.nodeCPUs[config.NewReplicaID(0)]
 		if !slices.Equal(gatewayCPUs, test.expectedGatewayCPUs) ||
 			!slices.Equal(replicaCPUs, test.expectedReplicaCPUs) {

@@ -144,3 +144,21 @@ func TestIdleHTTPClientsKeepTheirConnections(t *testing.T) {
 	w.PassCriteria = []workload.Criterion{{Metric: workload.MetricForcedDisconnectCount, Max: new(0.0)}}
 	requirePass(t, Options{Workload: w, HasTLS: true})
 }
+
+// The pause outlasts all attempts of the first calls. Later ones are repeated, and their earlier attempts applied.
+func TestCallsTimeOutAndAreRepeated(t *testing.T) {
+	t.Parallel()
+	w := loadShortTour(t)
+	w.Clients.CallTimeoutMs, w.Clients.CallRetryCount, w.Clients.Groups[0].ClientFraction = 300, 2, 0.25
+	w.Clients.Groups[1].ClientFraction, w.Readers = 0.6, workload.Readers{}
+	w.Phases[2].DurationS = 3
+	replicas := []string{"r0", "r1", "r2"}
+	w.Faults = []workload.Fault{{AtS: 1, Action: workload.ActionPause, Targets: replicas},
+		{AtS: 2.2, Action: workload.ActionResume, Targets: replicas}}
+	w.PassCriteria = []workload.Criterion{
+		{Metric: workload.MetricAcknowledgedFraction, Group: "http", Max: new(0.999)},
+		{Metric: workload.MetricAcknowledgedFraction, Group: "kiosks", Max: new(0.999)},
+		{Metric: workload.MetricLateExecutionFraction, Min: new(0.0), Max: new(1.0)},
+	}
+	requireEveryCheck(t, requirePass(t, Options{Workload: w, HasTLS: true}))
+}

@@ -28,6 +28,7 @@ type Checker struct {
 	result     Result
 	seats      *seatModel
 	feed       feedChecker
+	executions executionCounter
 	watermarks *history.Watermarks
 	// nextReplayWatermark is the watermark at which the pending requests are next examined.
 	nextReplayWatermark time.Duration
@@ -35,6 +36,8 @@ type Checker struct {
 	pending []pendingChunk
 	// locations is the buffer of replayWindow.
 	locations []requestLocation
+	// heldEvents is the buffer of replayWholeRelease.
+	heldEvents []history.Event
 
 	// highestPosition is the reference for extending 32-bit positions to 64 bits, or 0 before the first.
 	highestPosition uint64
@@ -47,8 +50,10 @@ type Checker struct {
 	lastSent     acknowledgedRequest
 	lastOrdinals []uint32
 	// customers is indexed by client. It is nil without Shape.CustomerLimit.
-	customers   []customerState
-	cachedReads []*cachedRead
+	customers []customerState
+	// earlierCustomer stands for a customer whose state has been replaced.
+	earlierCustomer customerState
+	cachedReads     []*cachedRead
 	// earliestReadTime is the first send time of a cached read for which the model has the changes.
 	earliestReadTime time.Duration
 }
@@ -156,7 +161,7 @@ func (checker *Checker) replayRequest(acknowledged *acknowledgedRequest) {
 	checker.result.RequestCount++
 	checker.result.EventCount += len(acknowledged.events)
 	checker.checkRealTimeOrder(acknowledged)
-	checker.checkPosition(request, acknowledged.position)
+	checker.executions.addRequest(acknowledged, checker.checkPosition(request, acknowledged.position))
 	var customer *customerState
 	if request.Client < history.ClientFinalRead {
 		lastOrdinal := &checker.lastOrdinals[request.Client]
@@ -180,6 +185,9 @@ func (checker *Checker) replayRequest(acknowledged *acknowledgedRequest) {
 	case request.Operation == reservation.OperationReleaseReservation && first.Status == reservation.StatusOK &&
 		first.State == reservation.SeatFree:
 		checker.replayWholeRelease(acknowledged)
+	case request.Operation == reservation.OperationConfirmReservation && checker.shape.HasExpiry &&
+		reportsExpiry(reservation.OperationConfirm, first):
+		checker.replayLateConfirmation(acknowledged)
 	default:
 		checker.replayEvents(acknowledged, customer)
 	}
@@ -199,6 +207,9 @@ func (checker *Checker) replayEvents(acknowledged *acknowledgedRequest, customer
 		case customer != nil && event.Status == reservation.StatusCustomerLimitExceeded:
 		case request.Operation == reservation.OperationLookupAvailability:
 			checker.seats.checkAvailability(request, event)
+		case reportsEarlierAttempt(request.GetSeatOperation(), event):
+			checker.seats.checkEarlierAttempt(acknowledged, event)
+			checker.feed.permitsAnySeatOrder = true
 		case history.IsSearch(request.Operation):
 			checker.seats.applySearch(acknowledged, event)
 		case checker.shape.HasExpiry && reportsExpiry(request.GetSeatOperation(), event):
@@ -223,8 +234,9 @@ func (checker *Checker) checkRealTimeOrder(acknowledged *acknowledgedRequest) {
 }
 
 // checkPosition requires that each position belongs to exactly one request. An event that the
-// cluster executed twice leaves a gap; an acknowledged request that it lost leaves an overlap.
-func (checker *Checker) checkPosition(request *history.Request, position uint64) {
+// cluster executed twice leaves a gap; an acknowledged request that it lost leaves an overlap. It returns
+// the number of events before position that it attributes to requests with unknown outcome.
+func (checker *Checker) checkPosition(request *history.Request, position uint64) (unknownCount uint64) {
 	switch {
 	case position < checker.nextPosition:
 		checker.result.AddViolation(CheckAtMostOnce,
@@ -239,9 +251,11 @@ func (checker *Checker) checkPosition(request *history.Request, position uint64)
 				"%d events were executed before %s, but requests with unknown outcome account for at most %d",
 				gap, describeRequest(request), checker.unexplainedEventBudget)
 		}
-		checker.unexplainedEventBudget -= min(gap, checker.unexplainedEventBudget)
+		unknownCount = min(gap, checker.unexplainedEventBudget)
+		checker.unexplainedEventBudget -= unknownCount
 	}
 	checker.nextPosition = max(checker.nextPosition, position+request.GetPositionCount())
+	return unknownCount
 }
 
 // checkResult runs the checks that need no seat state and reports whether the event addresses a seat.

@@ -28,6 +28,12 @@ func (checker *Checker) updateCustomer(acknowledged *acknowledgedRequest, follow
 	if !request.Operation.IsHold() || event.IsRedelivered() {
 		return nil
 	}
+	if event.Flags&history.EventRetried != 0 {
+		// The client may have sent holds for other customers since the first attempt.
+		*customer = customerState{acquiredSeats: customer.acquiredSeats[:0], isIncomplete: true}
+		checker.earlierCustomer = customerState{checker.earlierCustomer.acquiredSeats[:0], true}
+		return &checker.earlierCustomer
+	}
 	if event.Flags&history.EventReusesCustomer == 0 {
 		*customer = customerState{acquiredSeats: customer.acquiredSeats[:0]}
 	}

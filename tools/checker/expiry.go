@@ -131,6 +131,8 @@ func reportsExpiry(operation reservation.Operation, event *history.Event) bool {
 		return isRelease && event.State == reservation.SeatExpired
 	case reservation.StatusHoldExpired:
 		return isConfirm
+	case reservation.StatusReservationEnded: // The rejection of the earlier attempt is final.
+		return isConfirm && event.Flags&history.EventRetried != 0
 	case reservation.StatusReservationNotFound, reservation.StatusNotOwner:
 		return isConfirm || isRelease
 	default:

@@ -57,6 +57,9 @@ type feedChecker struct {
 	result     *Result
 	reportLags func([]history.FeedLag)
 	lags       []history.FeedLag
+	// permitsAnySeatOrder is set once a retry has found an earlier attempt applied. The changes of a whole reservation
+	// follow the order in which its attempts have held the seats, which the history lacks.
+	permitsAnySeatOrder bool
 }
 
 // ExpectConsumers turns CheckFeed on, before the first chunk. reportLags must not keep its argument.
@@ -161,13 +164,30 @@ func (consumer *consumerState) takeOptional(received change) (isOptional bool) {
 	return isOptional || received.operation == reservation.OperationHold && consumer.unknownSearches[received.owner]
 }
 
+// moveToFront makes received the first of changes, if it belongs to the same operation on a whole reservation.
+func moveToFront(changes []expectedChange, received change) {
+	lastIndex := slices.IndexFunc(changes, func(expected expectedChange) bool { return expected.request != nil })
+	if !changes[lastIndex].request.Operation.IsWholeReservation() {
+		return
+	}
+	for index := range changes[:lastIndex+1] {
+		if changes[index].change == received {
+			changes[0].change, changes[index].change = received, changes[0].change
+		}
+	}
+}
+
 // compareChanges judges a received change only while a later applied write is known. Every write with
 // unknown outcome that precedes that one has been added by then.
 func (feed *feedChecker) compareChanges() {
 	for index := range feed.consumers {
 		consumer := &feed.consumers[index]
 		for !consumer.hasFailed && consumer.expected.GetLength() > 0 && consumer.received.GetLength() > 0 {
-			expected, received := consumer.expected.GetItems()[0], consumer.received.Pop()
+			received := consumer.received.Pop()
+			if feed.permitsAnySeatOrder {
+				moveToFront(consumer.expected.GetItems(), received.change)
+			}
+			expected := consumer.expected.GetItems()[0]
 			if received.change == expected.change {
 				consumer.expected.Pop()
 				feed.recordDelivery(expected.request, received.arrival)

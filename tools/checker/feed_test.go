@@ -65,3 +65,17 @@ func TestFeedCheckAcceptsOnlyTheAppliedWritesInOrder(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyTheSeatsOfAWholeReservationMayChangeTheirOrder(t *testing.T) {
+	for operation, expectedSeat := range map[reservation.Operation]uint32{
+		reservation.OperationConfirmReservation: 2, reservation.OperationConfirm: 1,
+	} {
+		changes := []expectedChange{{change: change{seat: 1}},
+			{change{seat: 2}, &history.Request{Operation: operation}}, {change: change{seat: 3}}}
+		moveToFront(changes, change{seat: 2})
+		moveToFront(changes, change{seat: 3})
+		if changes[0].seat != expectedSeat {
+			t.Errorf("the first change of %v has seat %d, expected %d", operation, changes[0].seat, expectedSeat)
+		}
+	}
+}

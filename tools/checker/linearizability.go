@@ -32,9 +32,10 @@ type seatOperation struct {
 	event            history.Event
 	operation        reservation.Operation
 	isAcknowledged   bool
-	// isWholeRelease marks a release that has the same result for a held and an expired seat.
-	isWholeRelease bool
-	timeoutSeconds uint16
+	// isWholeReservation marks a release that has the same result for a held and an expired seat, or a confirmation
+	// that the expiry of another seat can reject.
+	isWholeReservation bool
+	timeoutSeconds     uint16
 }
 
 // seatState is the state of the specification.
@@ -75,12 +76,12 @@ func (operation *seatOperation) applyWithExpiry(state seatState) (bool, seatStat
 	mayExpire := state.earliestExpiry != 0 && operation.latest >= state.earliestExpiry
 	isHeld := state.value == newOwnedSeatValue(reservation.SeatHeld, event.Owner)
 	if operation.isAcknowledged && reportsExpiry(operation.operation, event) {
-		if isHeld {
+		if isHeld && !operation.isWholeReservation {
 			return mayExpire, seatState{}
 		}
 		return true, state
 	}
-	if operation.isWholeRelease && !isHeld {
+	if operation.isWholeReservation && operation.operation == reservation.OperationRelease && !isHeld {
 		return true, state
 	}
 	isUnknownHold := !operation.isAcknowledged && operation.operation == reservation.OperationHold
@@ -219,8 +220,8 @@ func visitOperations(chunks []*history.Chunk, visit func(seatOperation)) {
 			operation := seatOperation{
 				earliest: request.Sent - chunk.ClockError, latest: request.Completed + chunk.ClockError,
 				operation: request.GetSeatOperation(), isAcknowledged: request.Outcome == history.OutcomeAcknowledged,
-				timeoutSeconds: request.TimeoutSeconds,
-				isWholeRelease: request.Operation == reservation.OperationReleaseReservation,
+				timeoutSeconds:     request.TimeoutSeconds,
+				isWholeReservation: request.Operation.IsWholeReservation(),
 			}
 			if !operation.isAcknowledged {
 				if request.Outcome == history.OutcomeNotApplied || request.Operation.IsReadOnly() {
@@ -231,7 +232,8 @@ func visitOperations(chunks []*history.Chunk, visit func(seatOperation)) {
 			for _, event := range events {
 				hasNoSeat := request.Quantity != 0 && event.Status != reservation.StatusOK ||
 					request.Operation == reservation.OperationLookupAvailability ||
-					event.Status == reservation.StatusCustomerLimitExceeded
+					event.Status == reservation.StatusCustomerLimitExceeded ||
+					reportsEarlierAttempt(operation.operation, &event)
 				if event.Flags&history.EventInvalid != 0 || hasNoSeat || event.IsRefused() || event.IsRedelivered() {
 					continue
 				}

@@ -9,25 +9,42 @@ import (
 // expired seats, so within the tolerance of the clocks a consumer may receive either a release or an expiry.
 func (checker *Checker) replayWholeRelease(acknowledged *acknowledgedRequest) {
 	model, request, events := checker.seats, acknowledged.request, acknowledged.events
-	hasExpired, mayHaveExpired := false, false
+	heldEvents, mayHaveExpired := checker.heldEvents[:0], false
 	for index := range events {
 		event := &events[index]
 		checker.checkResult(request, index, event)
 		if checker.shape.HasExpiry && model.values[event.Seat] != newOwnedSeatValue(reservation.SeatHeld, event.Owner) {
-			hasExpired = true
 			checker.result.LateEventCount++
 			continue
 		}
+		heldEvents = append(heldEvents, *event)
 		mayHaveExpired = mayHaveExpired || model.mayHaveExpired(event.Seat, request)
 		model.applyEvent(acknowledged, event)
 	}
-	switch {
-	case hasExpired:
-	case mayHaveExpired:
-		checker.feed.addUnknownWrite(request, events)
-	default:
-		checker.feed.addAppliedWrite(request, events)
+	if checker.heldEvents = heldEvents; mayHaveExpired {
+		checker.feed.addUnknownWrite(request, heldEvents)
+	} else {
+		checker.feed.addAppliedWrite(request, heldEvents)
 	}
+}
+
+// replayLateConfirmation replays the confirmation of a whole reservation that reports an expired hold. The seats may
+// be those of several holds, so the result concerns only the one that expires first.
+func (checker *Checker) replayLateConfirmation(acknowledged *acknowledgedRequest) {
+	model, first := checker.seats, &acknowledged.events[0]
+	for index := range acknowledged.events {
+		event := &acknowledged.events[index]
+		if model.values[event.Seat] != newOwnedSeatValue(reservation.SeatHeld, event.Owner) ||
+			model.expiries[event.Seat] == unknownExpiry {
+			checker.result.LateEventCount++
+			return
+		}
+		if expiry := model.expiries[event.Seat]; expiry != 0 &&
+			(model.expiries[first.Seat] == 0 || expiry < model.expiries[first.Seat]) {
+			first = event
+		}
+	}
+	model.applyLateEvent(acknowledged.request, first)
 }
 
 // checkRedelivery requires results that report no change. The model and the expected change feed stay as they are,

@@ -85,6 +85,7 @@ func (checker *Checker) replayBefore(watermark time.Duration) {
 	for firstPosition <= lastPosition {
 		firstPosition = checker.replayWindow(firstPosition, min(lastPosition+1, firstPosition+positionWindowSize))
 	}
+	checker.executions.reportCounts()
 }
 
 // replayWindow replays the positions from start, which is the lowest pending one, up to end. It returns the next

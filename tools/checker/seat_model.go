@@ -201,35 +201,43 @@ func (model *seatModel) addUnknownWrite(request *history.Request, earliestSent t
 func (model *seatModel) applyEvent(acknowledged *acknowledgedRequest, event *history.Event) {
 	request := acknowledged.request
 	observed, isExpectedStatus := interpretResult(request.GetSeatOperation(), event)
-	value := &model.values[event.Seat]
 	if !isExpectedStatus {
 		check := CheckSeatState
 		if event.Status == reservation.StatusRepeated {
 			check = CheckAtMostOnce
 		}
 		model.result.AddViolation(check, "%s has status %v for seat %d, which is %v", describeRequest(request),
-			event.Status, event.Seat, *value)
+			event.Status, event.Seat, model.values[event.Seat])
 		return
 	}
 	model.latestCompletion = acknowledged.latestCompletion
-	var seat *uncertainSeat
-	if model.isUncertain.contains(event.Seat) {
-		seat = model.uncertainSeats[event.Seat]
-	}
-	if !value.implies(observed) {
-		model.applyUnseenChanges(event.Seat, seat, observed)
-	}
-	if !value.implies(observed) {
-		model.reportMismatch(request, event.Seat, seat, observed)
-		// Later results are compared with what the cluster claims, so one fault counts once.
-		model.setValue(event.Seat, nil, observed)
-	}
+	seat := model.observeSeat(request, event.Seat, observed)
 	if request.Operation != reservation.OperationLookup && event.Status == reservation.StatusOK {
 		model.setValue(event.Seat, seat, getWrittenValue(request.GetSeatOperation(), event.Owner))
 		if model.expiries != nil {
 			model.setExpiry(event.Seat, request.TimeoutSeconds)
 		}
 	}
+}
+
+// observeSeat requires that the seat has the value which a result of request reveals. It returns the seat's entry of
+// uncertainSeats, or nil.
+func (model *seatModel) observeSeat(
+	request *history.Request, seatIndex uint32, observed seatValue,
+) (seat *uncertainSeat) {
+	if model.isUncertain.contains(seatIndex) {
+		seat = model.uncertainSeats[seatIndex]
+	}
+	value := &model.values[seatIndex]
+	if !value.implies(observed) {
+		model.applyUnseenChanges(seatIndex, seat, observed)
+	}
+	if !value.implies(observed) {
+		model.reportMismatch(request, seatIndex, seat, observed)
+		// Later results are compared with what the cluster claims, so one fault counts once.
+		model.setValue(seatIndex, nil, observed)
+	}
+	return seat
 }
 
 func (model *seatModel) setValue(seatIndex uint32, seat *uncertainSeat, value seatValue) {
@@ -269,8 +277,8 @@ func (model *seatModel) reportMismatch(
 }
 
 // applyUnseenChanges moves the seat toward observed. At most two changes apply: a confirmation, a release
-// or an expiry of the current hold, and then a hold. No write follows that hold, because its client never
-// learns that it owns the seat. seat may be nil.
+// or an expiry of the current hold, and then a hold. No write follows that hold before its client has
+// learned from a result that it owns the seat. seat may be nil.
 func (model *seatModel) applyUnseenChanges(seatIndex uint32, seat *uncertainSeat, observed seatValue) {
 	value := &model.values[seatIndex]
 	if value.getState() == reservation.SeatHeld && value.hasOwner && !value.isCompatible(observed) {

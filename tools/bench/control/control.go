@@ -33,7 +33,7 @@ import (
 
 const (
 	// Version changes whenever a message or the history encoding does.
-	Version = 5
+	Version = 6
 	// MaxThreadCount bounds the streams of one worker.
 	MaxThreadCount = 256
 

@@ -126,7 +126,7 @@ func (s *stream) runOrderTimers() {
 	for dueTime := s.getNextOrderTime(); dueTime <= s.now; dueTime = s.getNextOrderTime() {
 		o := s.orders.removeOrder(orderHandle(s.orders.timers.pop().localIndex))
 		if !o.isEnded {
-			s.clients[o.localIndex].dueOrders.push(s.orders.addOrder(&o))
+			s.clients[o.localIndex].scheduleOrderCall(&o, dueTime)
 			continue
 		}
 		sender, holdCall := s.drawOtherClient(&s.clients[o.localIndex]), o
@@ -135,6 +135,16 @@ func (s *stream) runOrderTimers() {
 		if o.endOperation != 0 {
 			sender.scheduleArrival(dueTime, s.orders.addOrder(&o))
 		}
+	}
+}
+
+// scheduleOrderCall makes the next call of o replace the client's next drawn request. A call with a timeout cannot
+// wait for that.
+func (c *client) scheduleOrderCall(o *order, dueTime time.Duration) {
+	if handle := c.stream.orders.addOrder(o); c.group.callTimeout == 0 {
+		c.dueOrders.push(handle)
+	} else {
+		c.scheduleArrival(dueTime, handle)
 	}
 }
 
@@ -186,15 +196,8 @@ func (s *stream) buildOrderRequest(o order) (r *request) {
 // completeHold adapts a new hold to the customer limit and to the checkout, if the workload has them.
 func (c *client) completeHold(r *request) *request {
 	s := c.stream
-	if s.assignment.Layout.CustomerLimit != 0 {
-		if !c.lastCustomerID.IsZero() && s.random.DrawBool(customerReuseFraction) {
-			r.eventFlags = history.EventReusesCustomer
-		} else {
-			s.idRandom.Fill(c.lastCustomerID[:])
-		}
-		for index := range r.events {
-			r.events[index].CustomerID = c.lastCustomerID
-		}
+	if c.group.callTimeout == 0 {
+		c.assignCustomer(r)
 	}
 	if r.order.checkout = s.run.traffic.Checkout; r.order.checkout != nil {
 		for index := range r.events {
@@ -202,6 +205,22 @@ func (c *client) completeHold(r *request) *request {
 		}
 	}
 	return r
+}
+
+// assignCustomer gives a new hold its customer, if shows have a customer limit.
+func (c *client) assignCustomer(r *request) {
+	s := c.stream
+	if s.assignment.Layout.CustomerLimit == 0 {
+		return
+	}
+	r.eventFlags = history.EventReusesCustomer
+	if c.lastCustomerID.IsZero() || !s.random.DrawBool(customerReuseFraction) {
+		r.eventFlags = 0
+		s.idRandom.Fill(c.lastCustomerID[:])
+	}
+	for index := range r.events {
+		r.events[index].CustomerID = c.lastCustomerID
+	}
 }
 
 // deriveID returns a pseudorandom function of seed.

@@ -75,6 +75,11 @@ type modelTour struct {
 	// mix is sectionMix by default.
 	mix             workload.OperationMix
 	unknownFraction float64
+	// timeoutFraction, if not 0, selects runCallsWithTimeouts. unknownFraction is then a share of those attempts.
+	timeoutFraction float64
+	hasNoCheckout   bool
+	// answerRetry, unless it is nil or returns nil, replaces the model for an attempt that follows an abandoned one.
+	answerRetry func(*request) []reservation.Result
 	// alterEvent, alterRedelivery and alterResult inject faults, unless they are nil.
 	alterEvent, alterRedelivery func(*reservation.Event)
 	alterResult                 func(reservation.Operation, *reservation.Result)
@@ -96,6 +101,20 @@ func (tour *modelTour) executeEvents(isRedelivery bool, events ...reservation.Ev
 		tour.alterResult(events[index].Operation, &results[index])
 	}
 	return results
+}
+
+func (tour *modelTour) executeRequest(s *stream, r *request) []reservation.Result {
+	tour.model.SetTime(s.clockOrigin.Add(s.now).UnixNano())
+	if tour.answerRetry != nil && r.eventFlags&history.EventRetried != 0 {
+		if results := tour.answerRetry(r); results != nil {
+			sequence := tour.model.Execute(make([]reservation.Event, len(results)), true)[0].Sequence
+			for index := range results {
+				results[index].Sequence = sequence
+			}
+			return results
+		}
+	}
+	return tour.executeEvents(r.order.isEnded, r.events...)
 }
 
 func (tour *modelTour) createVenue() {
@@ -121,12 +140,24 @@ func (tour *modelTour) runAndCheck(t *testing.T, seed uint64) (result *checker.R
 	tour.model = referencemodel.New(3600)
 	tour.model.SetTime(s.clockOrigin.UnixNano())
 	tour.createVenue()
+	if tour.hasNoCheckout {
+		s.run.traffic.Checkout = nil
+	}
+	if tour.timeoutFraction != 0 {
+		tour.runCallsWithTimeouts(s)
+	} else {
+		tour.runCalls(s)
+	}
+	s.emitChunk(history.EndOfStream)
+	return streamingChecker.GetResult(), chunks
+}
+
+func (tour *modelTour) runCalls(s *stream) {
 	for range 1500 {
 		s.runArrival(func(r *request) (results []reservation.Result) {
-			tour.model.SetTime(s.clockOrigin.Add(s.now).UnixNano())
 			isUnknown := s.random.DrawBool(tour.unknownFraction)
 			if !isUnknown || s.random.DrawBool(0.5) {
-				results = tour.executeEvents(r.order.isEnded, r.events...)
+				results = tour.executeRequest(s, r)
 			}
 			if isUnknown {
 				return nil
@@ -134,8 +165,29 @@ func (tour *modelTour) runAndCheck(t *testing.T, seed uint64) (result *checker.R
 			return results
 		})
 	}
-	s.emitChunk(history.EndOfStream)
-	return streamingChecker.GetResult(), chunks
+}
+
+// requireNoViolation runs the streaming checks and the search for linearizations.
+func (tour *modelTour) requireNoViolation(t *testing.T, seed uint64) *checker.Result {
+	t.Helper()
+	result, chunks := tour.runAndCheck(t, seed)
+	if result.GetViolationCount() != 0 {
+		t.Fatalf("seed %d has the result %+v", seed, result)
+	}
+	verdict, err := checker.CheckLinearizability(t.Context(), tourShape, chunks, time.Minute)
+	if err != nil || len(verdict.IllegalSeats) > 0 {
+		t.Fatalf("seed %d has the verdict %+v and the error %v", seed, verdict, err)
+	}
+	return result
+}
+
+func (tour *modelTour) requireViolation(t *testing.T, faultName, expectedText string) {
+	t.Helper()
+	result, _ := tour.runAndCheck(t, 1)
+	isExpected := func(violation checker.Violation) bool { return strings.Contains(violation.Message, expectedText) }
+	if !slices.ContainsFunc(result.Examples, isExpected) {
+		t.Errorf("if %s, the violations are %v, expected one with %q", faultName, result.Examples, expectedText)
+	}
 }
 
 func TestCorrectToursHaveNoViolation(t *testing.T) {
@@ -146,15 +198,10 @@ func TestCorrectToursHaveNoViolation(t *testing.T) {
 func checkCorrectTours(t *testing.T, mix workload.OperationMix) {
 	for seed := range uint64(12) {
 		tour := modelTour{mix: mix, unknownFraction: []float64{0, 0.002, 0.03}[seed%3]}
-		result, chunks := tour.runAndCheck(t, seed)
-		if result.GetViolationCount() != 0 ||
-			min(result.RedeliveryCount, result.LimitRejectionCount, result.LateEventCount) == 0 ||
+		result := tour.requireNoViolation(t, seed)
+		if min(result.RedeliveryCount, result.LimitRejectionCount, result.LateEventCount) == 0 ||
 			tour.unknownFraction == 0 && (result.AvailabilityCount == 0 || result.UndecidedAvailabilityCount > 0) {
 			t.Fatalf("seed %d has the result %+v", seed, result)
-		}
-		verdict, err := checker.CheckLinearizability(t.Context(), tourShape, chunks, time.Minute)
-		if err != nil || len(verdict.IllegalSeats) > 0 {
-			t.Fatalf("seed %d has the verdict %+v and the error %v", seed, verdict, err)
 		}
 	}
 }
@@ -237,13 +284,7 @@ func TestChecksFindWrongAnswersOfATour(t *testing.T) {
 		"a refused hold takes seats": {"expected free", newResultFault(reservation.OperationHold,
 			func(r *reservation.Result) { r.Status = reservation.StatusStateFull })},
 	} {
-		result, _ := test.tour.runAndCheck(t, 1)
-		isExpected := func(violation checker.Violation) bool {
-			return strings.Contains(violation.Message, test.expectedText)
-		}
-		if !slices.ContainsFunc(result.Examples, isExpected) {
-			t.Errorf("if %s, the violations are %v, expected one with %q", name, result.Examples, test.expectedText)
-		}
+		test.tour.requireViolation(t, name, test.expectedText)
 	}
 }
 

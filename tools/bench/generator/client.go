@@ -29,6 +29,9 @@ type channel interface {
 	// abandonRequest ends a submitted request with an unknown outcome.
 	abandonRequest(r *request)
 	resetConnection()
+	// getCallDeadline returns the time at which handleCallTimeout is due, or never.
+	getCallDeadline() time.Duration
+	handleCallTimeout()
 }
 
 // client is one simulated application server. This file handles its requests; connection.go
@@ -68,7 +71,9 @@ type client struct {
 
 	lastRequest *request
 	queue       arrivalQueue
-	holds       queue[hold]
+	// With a call timeout, calls replaces queue.
+	calls queue[*request]
+	holds queue[hold]
 	// dueOrders wait for a request that their checkout can replace.
 	dueOrders queue[orderHandle]
 	// recentReplies is indexed by sequence modulo its length.
@@ -108,11 +113,14 @@ func (c *client) scheduleRequest(scheduled time.Duration) {
 	}
 }
 
-func (c *client) scheduleArrival(scheduled time.Duration, redelivery orderHandle) {
+func (c *client) scheduleArrival(scheduled time.Duration, content orderHandle) {
 	s := c.stream
 	s.markScheduled(c, scheduled)
-	next := arrival{scheduled, uint32(min((s.now - scheduled).Microseconds(), math.MaxUint32)), redelivery}
+	next := arrival{scheduled, uint32(min((s.now - scheduled).Microseconds(), math.MaxUint32)), content}
 	switch {
+	case c.group.callTimeout != 0:
+		s.run.senderCount++
+		c.startCall(next)
 	case s.now-scheduled > s.queueTimeout+timerResolution: // The generator itself is too late.
 		c.dropRequest(next)
 	case c.queue.length == 0 && c.canSend():
@@ -124,23 +132,39 @@ func (c *client) scheduleArrival(scheduled time.Duration, redelivery orderHandle
 		c.armTimer()
 	default: // Whatever lets the client send again calls continueSending.
 		c.queue.push(next)
-		if !c.isInBacklog {
-			c.isInBacklog = true
-			s.backlog = append(s.backlog, c)
-		}
+		c.addToBacklog()
+	}
+}
+
+func (c *client) hasQueuedRequests() bool { return c.queue.length > 0 || c.calls.length > 0 }
+
+func (c *client) addToBacklog() {
+	if !c.isInBacklog {
+		c.isInBacklog = true
+		c.stream.backlog = append(c.stream.backlog, c)
 	}
 }
 
 func (c *client) dropRequest(dropped arrival) {
-	c.stream.recordIncident(c, history.IncidentDropped, dropped.scheduled)
-	c.stream.markRecorded(c, dropped.scheduled)
-	if dropped.redelivery != 0 {
-		c.stream.orders.removeOrder(dropped.redelivery)
+	c.recordDroppedCall(dropped.scheduled, 0)
+	if dropped.order != 0 {
+		c.stream.orders.removeOrder(dropped.order)
 	}
 }
 
-func (c *client) dropQueuedRequests(limit time.Duration) {
-	for c.queue.length > 0 && c.queue.peek().scheduled < limit {
+func (c *client) recordDroppedCall(scheduled time.Duration, operation reservation.Operation) {
+	c.stream.addIncident(history.NewDroppedIncident(scheduled, c.index, operation))
+	c.stream.markRecorded(c, scheduled)
+}
+
+// expireQueuedRequests ends the requests that have waited for too long by now.
+func (c *client) expireQueuedRequests(now time.Duration) {
+	if c.group.callTimeout != 0 {
+		c.submitCalls(now)
+		c.armTimer()
+		return
+	}
+	for c.queue.length > 0 && c.queue.peek().scheduled < now-c.stream.queueTimeout {
 		c.dropRequest(c.queue.pop())
 	}
 }
@@ -169,8 +193,8 @@ func (c *client) continueSending() {
 	if c.isReplacing {
 		c.continueSessionReplacement()
 	}
-	if c.queue.length > 0 {
-		c.dropQueuedRequests(c.stream.now - c.stream.queueTimeout)
+	if c.hasQueuedRequests() {
+		c.expireQueuedRequests(c.stream.now)
 		for c.queue.length > 0 && c.canSend() {
 			next := c.queue.pop()
 			c.sendRequest(c.buildRequest(next), next)
@@ -198,11 +222,12 @@ func (c *client) sendRequest(r *request, scheduled arrival) {
 	c.lastRequest = r
 	var err error
 	r.sequence, err = c.session.Submit(s.now,
-		clientcore.Request{Events: eventview.ViewEventBytes(r.events), Tag: uint64(r.tag)})
+		clientcore.Request{Events: eventview.ViewEventBytes(r.events), Tag: uint64(r.tag), Deadline: r.deadline})
 	if err != nil {
 		panic("load generator submitted a request that its session refuses: " + err.Error())
 	}
 	if fraction := s.run.traffic.DuplicateRequestFraction; fraction > 0 && s.random.DrawBool(fraction) {
+		r.hasDuplicate = true
 		c.scheduleDuplicate(r)
 	}
 }
@@ -221,12 +246,16 @@ func (c *client) OnComplete(completion clientcore.Completion) {
 		prefetch.LoadSlice(next.events)
 		prefetch.LoadValue(next.next)
 	}
-	switch {
-	case completion.Outcome == clientcore.OutcomeApplied:
+	if completion.Outcome == clientcore.OutcomeApplied {
 		*c.getReplyDigest(completion.Sequence) = newReplyDigest(completion.Sequence, completion.Results)
-		c.completeRequest(r, history.OutcomeAcknowledged, eventview.ViewResults(completion.Results))
+	}
+	switch {
 	case errors.Is(completion.Err, clientcore.ErrInvalidReply):
 		c.completeRequest(r, history.OutcomeInvalidReply, nil)
+	case errors.Is(completion.Err, clientcore.ErrDeadline), completion.Err == nil && r.hasTimedOut(s.now):
+		c.abandonAttempt(r, completion)
+	case completion.Outcome == clientcore.OutcomeApplied:
+		c.completeRequest(r, history.OutcomeAcknowledged, eventview.ViewResults(completion.Results))
 	default:
 		// A duplicate timer may still transmit a request that the session reports as not applied.
 		c.completeRequest(r, history.OutcomeUnknown, nil)
@@ -245,16 +274,18 @@ func (c *client) completeRequest(r *request, outcome history.Outcome, results []
 
 func (c *client) handleResults(r *request, results []reservation.Result) {
 	records := c.stream.recordRequest(r, history.OutcomeAcknowledged, results)
-	if r.order.checkout != nil {
+	switch {
+	case c.stream.assignment.IsEventLog:
+	case r.order.checkout != nil:
 		c.continueOrder(r, records)
-	} else if r.events[0].Operation.IsHold() {
+	case r.events[0].Operation.IsHold():
 		c.addHolds(r.events, records)
 	}
 }
 
 func (s *stream) isSuccessful(record history.Event) bool {
 	isValid := record.Flags&history.EventInvalid == 0
-	return isValid && (record.Status == reservation.StatusOK || s.assignment.IsNullServer)
+	return isValid && (record.Status == reservation.StatusOK || record.IsRepetition() || s.assignment.IsNullServer)
 }
 
 func (c *client) addHolds(events []reservation.Event, records []history.Event) {
@@ -277,7 +308,7 @@ func (c *client) getReplyDigest(sequence uint64) *replyDigest {
 
 // OnExtraReply implements clientcore.Driver. It compares a second reply with the first.
 func (c *client) OnExtraReply(reply wire.ClientReply) {
-	if !c.group.expectsReplies {
+	if !c.group.expectsReplies || c.recordLateReply(reply) {
 		return
 	}
 	status, first := multibatch.Status(reply.Status), *c.getReplyDigest(reply.Sequence)

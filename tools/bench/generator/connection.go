@@ -47,6 +47,9 @@ func (c *client) openSession() {
 }
 
 func (c *client) getSessionDeadline() time.Duration {
+	if c.channel != nil {
+		return c.channel.getCallDeadline()
+	}
 	deadline := c.session.GetNextDeadline()
 	if c.misbehavior != nil {
 		deadline = max(deadline, c.misbehavior.reconnectTime)
@@ -57,9 +60,6 @@ func (c *client) getSessionDeadline() time.Duration {
 // armTimer makes sure that the session gets a Tick by its deadline. A timer that has become too
 // early is left in place, so a busy client touches the heap once per timeout, not once per request.
 func (c *client) armTimer() {
-	if c.channel != nil {
-		return
-	}
 	deadline := c.getSessionDeadline()
 	switch {
 	case deadline >= c.timerDeadline-timerResolution:
@@ -86,7 +86,11 @@ func (c *client) disarmTimer(timer sessionTimer) (wasValid bool) {
 }
 
 func (c *client) tickSession(dueTime time.Duration) {
-	if c.getSessionDeadline() <= dueTime {
+	switch {
+	case c.getSessionDeadline() > dueTime:
+	case c.channel != nil:
+		c.channel.handleCallTimeout()
+	default:
 		c.session.Tick(c.stream.now)
 	}
 	c.continueSending()

@@ -49,6 +49,8 @@ type Assignment struct {
 	FloodStreamCount int    `json:"flood_stream_count"`
 	// OrderCount estimates the most orders of all streams that await their checkout at one time.
 	OrderCount int `json:"order_count"`
+	// CallCount estimates the most calls of all streams that wait for a client at one time.
+	CallCount int `json:"call_count"`
 	// FlushInterval is the longest time between two chunks of a stream.
 	FlushInterval time.Duration `json:"flush_interval"`
 	// CoalescingInterval is eventloop.LoopOptions.CoalescingInterval.

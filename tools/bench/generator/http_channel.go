@@ -1,6 +1,7 @@
 package generator
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"net/http"
@@ -21,7 +22,7 @@ const (
 )
 
 // httpChannel is a keep-alive connection with at most one request. Each write has an Idempotency-Key, and each request
-// is repeated until it has a result.
+// is repeated until it has a result, or until the last attempt of its call has timed out.
 type httpChannel struct {
 	client *client
 	// conn is nil unless the connection is open.
@@ -33,6 +34,10 @@ type httpChannel struct {
 	responseDeadline time.Duration
 	failureCount     uint8
 	wasSent          bool
+	// possibleCopyCount counts the sent copies of pending for which no node has ruled out an effect.
+	possibleCopyCount int
+	// isCancelled says that the caller's timeout has closed conn.
+	isCancelled bool
 	// isAuthenticating says that the next response on conn is that of sendSetupRequest.
 	isAuthenticating bool
 }
@@ -54,7 +59,7 @@ func (h *httpChannel) openConnection() {
 func (h *httpChannel) canSubmit() bool { return h.conn != nil && h.pending == nil }
 
 func (h *httpChannel) submitRequest(r *request) {
-	h.pending, h.wasSent = r, false
+	h.pending, h.wasSent, h.possibleCopyCount = r, false, 0
 	h.client.stream.idRandom.Fill(h.key[:])
 	h.sendPendingRequest()
 }
@@ -69,7 +74,46 @@ func (h *httpChannel) sendPendingRequest() {
 	}
 	timeout := cmp.Or(workload.ConvertMilliseconds(s.assignment.Clients.RetryTimeoutMs), defaultResponseTimeout)
 	h.wasSent, h.responseDeadline = true, s.now+timeout<<h.failureCount
-	h.conn.Write(s.httpCodec.encodeRequest(events, h.client.group.token, h.key))
+	h.possibleCopyCount++
+	var remainingTime time.Duration
+	if h.pending.deadline != 0 {
+		remainingTime = max(h.pending.deadline-s.now, time.Millisecond)
+	}
+	h.conn.Write(s.httpCodec.encodeRequest(events, h.client.group.token, h.key, remainingTime))
+}
+
+func (h *httpChannel) getCallDeadline() time.Duration {
+	if h.pending == nil {
+		return never
+	}
+	return cmp.Or(h.pending.deadline, never)
+}
+
+// handleCallTimeout closes the connection of an unanswered request, as an HTTP client does.
+func (h *httpChannel) handleCallTimeout() {
+	c, r := h.client, h.pending
+	if conn := h.conn; h.responseDeadline != never {
+		h.conn, h.responseDeadline, h.isCancelled = nil, never, true
+		conn.Close()
+	}
+	outcome := history.OutcomeUnknown
+	if h.possibleCopyCount == 0 {
+		outcome = history.OutcomeNotApplied
+	}
+	if !c.startNextAttempt(r) {
+		h.pending = nil
+		c.stream.markScheduled(c, r.scheduled)
+		c.recordDroppedCall(r.scheduled, r.events[0].Operation)
+		c.recordAbandonedAttempt(r, outcome, nil)
+		return
+	}
+	if r.events[0].Operation.IsReadOnly() { // A lookup has no idempotency key, so the next attempt executes again.
+		abandoned := c.stream.requests.copyRequest(r)
+		abandoned.sent, abandoned.ordinal, h.possibleCopyCount = r.sent, r.ordinal, 0
+		c.stream.markScheduled(c, r.scheduled)
+		c.recordAbandonedAttempt(abandoned, outcome, nil)
+	}
+	h.sendPendingRequest()
 }
 
 func (h *httpChannel) abandonRequest(r *request) {
@@ -109,6 +153,9 @@ func (h *httpChannel) handleResponse(response httpResponse) {
 	results := h.client.stream.httpCodec.decodeResults(response.body, r.events)
 	if results == nil {
 		if response.statusCode >= http.StatusInternalServerError || response.statusCode == http.StatusTooManyRequests {
+			if bytes.Contains(response.body, []byte(`"outcome":"not_applied"`)) {
+				h.possibleCopyCount--
+			}
 			h.scheduleRetry(response.retryAfter, h.sendPendingRequest)
 			return
 		}
@@ -146,6 +193,9 @@ func (h *httpChannel) HandleData(_ *eventloop.Conn, data []byte) int {
 		}
 	case h.responseDeadline == never:
 		h.resetConnection()
+	case h.pending.hasTimedOut(h.client.stream.now):
+		h.handleCallTimeout()
+		h.client.continueSending()
 	case err != nil:
 		h.handleResponse(httpResponse{})
 		h.resetConnection()
@@ -156,13 +206,18 @@ func (h *httpChannel) HandleData(_ *eventloop.Conn, data []byte) int {
 	return size
 }
 
-// HandleClose implements eventloop.Handler. The client moves to the next node.
+// HandleClose implements eventloop.Handler. After a failure the client moves to the next node.
 func (h *httpChannel) HandleClose(_ *eventloop.Conn, reason error) {
 	s := h.client.stream
 	if s.isFinished || errors.Is(reason, eventloop.ErrLoopStopped) {
 		return
 	}
 	s.now, s.setup.lastError = eventloop.ReadClock(), reason
+	if h.isCancelled {
+		h.isCancelled = false
+		h.openConnection()
+		return
+	}
 	if h.conn != nil {
 		s.recordIncident(h.client, history.IncidentForcedDisconnect, s.now)
 	}

@@ -3,6 +3,7 @@ package generator
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -19,7 +20,7 @@ func TestHTTPCallAllocatesNothing(t *testing.T) {
 	expected := reservation.Result{Status: reservation.StatusOK, State: reservation.SeatHeld, Quantity: 2, Seat: 12,
 		Sequence: 7, ExpiresAt: 1_800_000_000, ReservationID: reservation.ID{1}}
 	allocationCount := testing.AllocsPerRun(10, func() {
-		codec.encodeRequest(events, "token", reservation.ID{3})
+		codec.encodeRequest(events, "token", reservation.ID{3}, time.Second)
 		results := codec.decodeResults(body, events)
 		if len(results) != 2 || results[1] != expected || results[0].GetSection() != 1 {
 			t.Fatalf("the results are %+v, expected two of %+v", results, expected)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/hex"
 	"strconv"
+	"time"
 
 	"github.com/palomar-seats/packlog/reservation"
 	"github.com/palomar-seats/packlog/tools/bench/venue"
@@ -28,7 +29,10 @@ func appendRequestHeaders(message []byte, token string) []byte {
 	return message
 }
 
-func (codec *httpCodec) encodeRequest(events []reservation.Event, token string, key reservation.ID) []byte {
+// encodeRequest takes a timeout of 0 for none.
+func (codec *httpCodec) encodeRequest(
+	events []reservation.Event, token string, key reservation.ID, timeout time.Duration,
+) []byte {
 	message, operation := codec.message[:0], events[0].Operation
 	if len(events) == 1 {
 		message = append(append(message, "POST /v1/operations/"...), operation.String()...)
@@ -47,6 +51,9 @@ func (codec *httpCodec) encodeRequest(events []reservation.Event, token string, 
 	message = appendRequestHeaders(message, token)
 	if !operation.IsReadOnly() {
 		message = hex.AppendEncode(append(message, "\r\nIdempotency-Key: "...), key[:])
+	}
+	if timeout != 0 {
+		message = strconv.AppendInt(append(message, "\r\nPacklog-Timeout-Ms: "...), timeout.Milliseconds(), 10)
 	}
 	message = append(message, "\r\nContent-Type: application/json\r\nContent-Length: "...)
 	message = append(strconv.AppendInt(message, int64(len(codec.body)), 10), "\r\n\r\n"...)

@@ -3,6 +3,7 @@ package generator
 import (
 	"fmt"
 	"math/bits"
+	"time"
 
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
@@ -42,6 +43,10 @@ func (p *packChannel) submitRequest(r *request) {
 func (p *packChannel) abandonRequest(r *request) { p.completeRequest(r, history.OutcomeUnknown, nil) }
 
 func (*packChannel) resetConnection() {}
+
+func (*packChannel) getCallDeadline() time.Duration { return never }
+
+func (*packChannel) handleCallTimeout() {}
 
 func (p *packChannel) completeRequest(r *request, outcome history.Outcome, results []reservation.Result) {
 	p.completedMask |= 1 << (r.sequence - p.lowestSequence)

@@ -94,9 +94,7 @@ func (pool *readerPool) sendReads() {
 // recordRead takes the latency never for a failed read.
 func (s *stream) recordRead(scheduled, latency time.Duration) {
 	s.awaitedCount--
-	s.emitChunkIfFull()
-	chunk := s.recorder.chunk
-	chunk.Incidents = append(chunk.Incidents, history.NewReadIncident(scheduled+s.environment.ClockOffset, latency))
+	s.addIncident(history.NewReadIncident(scheduled, latency))
 }
 
 func (s *stream) expireReads() {

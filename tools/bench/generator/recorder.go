@@ -83,13 +83,17 @@ func (s *stream) emitChunkIfFull() {
 }
 
 func (s *stream) recordIncident(c *client, kind history.IncidentKind, localTime time.Duration) {
-	s.emitChunkIfFull()
-	chunk := s.recorder.chunk
-	chunk.Incidents = append(chunk.Incidents,
-		history.Incident{Time: localTime + s.environment.ClockOffset, Client: c.index, Kind: kind})
+	s.addIncident(history.Incident{Time: localTime, Client: c.index, Kind: kind})
 }
 
-// recordRequest returns the records of a ticket request's events. They are valid until the next record.
+// addIncident takes an incident with the stream's own time.
+func (s *stream) addIncident(incident history.Incident) {
+	s.emitChunkIfFull()
+	incident.Time += s.environment.ClockOffset
+	s.recorder.chunk.Incidents = append(s.recorder.chunk.Incidents, incident)
+}
+
+// recordRequest returns the records of the request's events. They are valid until the next record.
 func (s *stream) recordRequest(r *request, outcome history.Outcome, results []reservation.Result) []history.Event {
 	s.emitChunkIfFull()
 	s.markRecorded(r.client, r.scheduled)
@@ -98,15 +102,15 @@ func (s *stream) recordRequest(r *request, outcome history.Outcome, results []re
 		Scheduled: r.scheduled + offset, Sent: r.sent + offset, Completed: s.now + offset,
 		Client: r.client.index, Ordinal: r.ordinal, LagMicroseconds: r.lagMicroseconds, Outcome: outcome,
 	}
-	if s.assignment.IsEventLog {
-		events := sliceview.Convert[logclient.Event](r.events)
-		recordAppend(&s.recorder.chunk.Chunk, record, events, sliceview.Convert[logclient.Result](results))
-		return nil
-	}
 	var records []history.Event
-	if chunk := &s.recorder.chunk.Chunk; r.events[0].Operation.IsWholeReservation() {
+	switch chunk := &s.recorder.chunk.Chunk; {
+	case s.assignment.IsEventLog:
+		events := sliceview.Convert[logclient.Event](r.events)
+		recordAppend(chunk, record, events, sliceview.Convert[logclient.Result](results))
+		records = chunk.Events[len(chunk.Events)-len(events):]
+	case r.events[0].Operation.IsWholeReservation():
 		records = venue.RecordWholeReservation(chunk, record, &r.events[0], results, r.order.seats)
-	} else {
+	default:
 		records = s.assignment.Layout.RecordRequest(chunk, record, r.events, results, r.invalidMask)
 	}
 	for index := range records {
@@ -131,18 +135,19 @@ func (s *stream) markRecorded(c *client, scheduled time.Duration) {
 
 // expireRequests records the requests that would otherwise hold the watermark back without limit.
 func (s *stream) expireRequests() {
-	s.dropQueuedRequests(s.now - s.queueTimeout)
+	s.expireQueuedRequests(s.now)
+	s.expireAbandonedAttempts(s.now)
 	if limit := s.now - s.queueTimeout - maxRequestAge; s.recorder.watermark < limit {
 		s.abandonRequests(s.now - maxRequestAge)
 	}
 }
 
-// dropQueuedRequests drops every queued request that was scheduled before limit.
-func (s *stream) dropQueuedRequests(limit time.Duration) {
+// expireQueuedRequests ends the queued requests that have waited for too long by now.
+func (s *stream) expireQueuedRequests(now time.Duration) {
 	backlog := s.backlog[:0]
 	for _, c := range s.backlog {
-		c.dropQueuedRequests(limit)
-		c.isInBacklog = c.queue.length > 0
+		c.expireQueuedRequests(now)
+		c.isInBacklog = c.hasQueuedRequests()
 		if c.isInBacklog {
 			backlog = append(backlog, c)
 		}

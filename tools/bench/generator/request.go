@@ -22,26 +22,31 @@ var operationsByIndex = [...]reservation.Operation{
 type arrival struct {
 	scheduled       time.Duration
 	lagMicroseconds uint32
-	// redelivery, unless it is 0, is the content.
-	redelivery orderHandle
+	// order, unless it is 0, supplies the content.
+	order orderHandle
 }
 
 // request is a submitted request.
 type request struct {
 	arrival
-	// client is nil while the request is in the pool.
+	// client is nil unless the request is submitted.
 	client *client
 	// next is the request that the client sent after this one. It is only a hint for prefetching.
 	next        *request
 	events      []reservation.Event
 	invalidMask uint64
 	sent        time.Duration
-	sequence    uint64
-	ordinal     uint32
+	// deadline is that of the current attempt, or 0 without a call timeout.
+	deadline time.Duration
+	sequence uint64
+	ordinal  uint32
 	// tag is the index in requestPool.all.
 	tag uint32
 	// eventFlags are added to the record of each event.
 	eventFlags history.EventFlags
+	// hasDuplicate says that a timer may transmit the request again.
+	hasDuplicate bool
+	retryCount   uint8
 	// order has no checkout unless the request is a call of an order. A new hold sets nothing else.
 	order order
 }
@@ -62,7 +67,17 @@ func (pool *requestPool) acquire(eventCount int) *request {
 	return r
 }
 
+// copyRequest returns a request for the same call as original.
+func (pool *requestPool) copyRequest(original *request) *request {
+	r := pool.acquire(len(original.events))
+	copy(r.events, original.events)
+	r.arrival, r.deadline, r.retryCount = original.arrival, original.deadline, original.retryCount
+	r.invalidMask, r.eventFlags, r.order = original.invalidMask, original.eventFlags, original.order
+	return r
+}
+
 func (pool *requestPool) release(r *request) {
+	r.hasDuplicate, r.deadline, r.retryCount = false, 0, 0
 	r.client, r.eventFlags, r.order.checkout, r.order.isEnded = nil, 0, nil, false
 	pool.free[len(r.events)] = append(pool.free[len(r.events)], r)
 }
@@ -97,12 +112,12 @@ func getReservationSeed(event *reservation.Event) uint64 {
 	return binary.LittleEndian.Uint64(event.ReservationID[8:])
 }
 
-// buildRequest builds the redelivery of next, or else the client's oldest due checkout, or else a drawn request.
+// buildRequest builds the call of next.order, or else the client's oldest due checkout, or else a drawn request.
 func (c *client) buildRequest(next arrival) *request {
-	if next.redelivery == 0 && c.dueOrders.length == 0 {
+	if next.order == 0 && c.dueOrders.length == 0 {
 		return c.drawRequest()
 	}
-	handle := next.redelivery
+	handle := next.order
 	if handle == 0 {
 		handle = c.dueOrders.pop()
 	}

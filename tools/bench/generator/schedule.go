@@ -155,8 +155,9 @@ func (s *stream) continueDrain() time.Duration {
 	if deadline := run.nextPhaseStart + run.schedule.DrainTimeout; s.awaitedCount > 0 && s.now < deadline {
 		return deadline
 	}
-	s.dropQueuedRequests(never)
+	s.expireQueuedRequests(never)
 	s.abandonRequests(never)
+	s.expireAbandonedAttempts(never)
 	s.flushChunk()
 	run.done()
 	run.done, run.idleSince = nil, s.now

@@ -41,6 +41,8 @@ type group struct {
 	dialOptions                  eventloop.DialOptions
 	token                        string
 	isNormal, usesHTTP           bool
+	// callTimeout is 0 for none.
+	callTimeout time.Duration
 	// totalClientCount includes the clients of the other streams.
 	totalClientCount int
 	// expectsReplies is false for behaviors that write frames directly, bypassing the session.
@@ -75,6 +77,7 @@ type stream struct {
 	timers          timerHeap
 	requests        requestPool
 	orders          orderPool
+	abandoned       abandonedAttempts
 	arrivalSegments blockPool[arrivalSegment]
 	frame           []byte
 	queueTimeout    time.Duration
@@ -115,6 +118,7 @@ func newStream(assignment *Assignment, environment Environment, index int) (*str
 		queueTimeout: workload.ConvertMilliseconds(assignment.Clients.QueueTimeoutMs),
 		run:          scheduleRun{idleSince: eventloop.ReadClock()},
 		recorder:     newRecorder(),
+		abandoned:    abandonedAttempts{requests: map[attemptKey]*request{}},
 		httpCodec:    httpCodec{layout: &assignment.Layout},
 	}
 	s.distributions = rand.New(&s.random)
@@ -180,6 +184,9 @@ func (s *stream) configureGroup(g *group, description workload.Group) (err error
 	g.MaxInFlight = min(g.MaxInFlight, wire.ClientMaxInFlight)
 	g.isNormal = g.Behavior == workload.BehaviorNormal
 	g.expectsReplies = g.Behavior != workload.BehaviorNonReader && g.Behavior != workload.BehaviorMalformedRequest
+	if g.isNormal {
+		g.callTimeout = workload.ConvertMilliseconds(s.assignment.Clients.CallTimeoutMs)
+	}
 	g.usesHTTP = g.Protocol == workload.ProtocolHTTP
 	g.token = cmp.Or(s.environment.GroupTokens[g.Credential], s.environment.Token)
 	g.dialOptions.TLS = s.environment.TLS

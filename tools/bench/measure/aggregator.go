@@ -54,7 +54,7 @@ func (aggregator *Aggregator) AddWindow(interval, load Interval, groupIndex int)
 }
 
 // AddOperationWindow is AddWindow for the requests of one operation, or of all if operation is 0. A dropped request
-// has no operation yet, and counts toward each.
+// that has no operation yet counts toward each.
 func (aggregator *Aggregator) AddOperationWindow(
 	interval, load Interval, groupIndex int, operation reservation.Operation,
 ) *Window {
@@ -107,12 +107,28 @@ func (aggregator *Aggregator) AddFeedLags(lags []history.FeedLag) {
 	}
 }
 
+// AddExecutions adds executed requests to every window, whatever its group and operation.
+func (aggregator *Aggregator) AddExecutions(executions []history.Executions) {
+	aggregator.mutex.Lock()
+	defer aggregator.mutex.Unlock()
+	for _, window := range aggregator.windows {
+		for _, counts := range executions {
+			if total := &window.executions; window.contains(counts.Time) {
+				total.RequestCount += counts.RequestCount
+				total.EventCount += counts.EventCount
+				total.LateCount += counts.LateCount
+				total.UnrecordedEventCount += counts.UnrecordedEventCount
+			}
+		}
+	}
+}
+
 // AddChunk adds the next chunk of a stream to every window.
 func (aggregator *Aggregator) AddChunk(chunk *history.Chunk) {
 	aggregator.mutex.Lock()
 	defer aggregator.mutex.Unlock()
 	for request, events := range chunk.IterateRequests() {
-		if request.Client < history.ClientFinalRead {
+		if request.Client < history.ClientFinalRead && events[0].Flags&history.EventAbandoned == 0 {
 			aggregator.addRequest(request, events)
 		}
 	}
@@ -153,7 +169,7 @@ func (aggregator *Aggregator) addRequest(request *history.Request, events []hist
 		for index := range events {
 			if events[index].Flags&(history.EventInvalid|history.EventRedelivered) == 0 {
 				validHoldCount++
-				if events[index].Status == reservation.StatusOK {
+				if events[index].Status == reservation.StatusOK || events[index].IsRepetition() {
 					successfulHoldCount++
 				}
 			}

@@ -191,3 +191,28 @@ func TestArchiveLagFollowsTheMostCompleteArchive(t *testing.T) {
 		}
 	}
 }
+
+func TestAbandonedAttemptsAreLateExecutionsAndNoCalls(t *testing.T) {
+	clients := workload.Clients{Count: 1, Groups: []workload.Group{{ClientFraction: 1, Behavior: workload.BehaviorNormal}}}
+	aggregator, interval := NewAggregator(&clients, 1), Interval{End: time.Second}
+	all := aggregator.AddWindow(interval, interval, NormalGroups)
+	confirms := aggregator.AddOperationWindow(interval, interval, NormalGroups, reservation.OperationConfirm)
+	confirm := history.Request{Operation: reservation.OperationConfirmReservation, EventCount: 1,
+		Outcome: history.OutcomeAcknowledged}
+	aggregator.AddChunk(&history.Chunk{
+		Requests: []history.Request{confirm, confirm}, Events: []history.Event{{Flags: history.EventAbandoned}, {}},
+		Incidents: []history.Incident{history.NewDroppedIncident(0, 0, reservation.OperationHold)},
+	})
+	aggregator.AddExecutions([]history.Executions{
+		{RequestCount: 6, EventCount: 12, LateCount: 1, UnrecordedEventCount: 8},
+		{Time: time.Second, RequestCount: 1, EventCount: 1, LateCount: 1},
+	})
+	for window, expectedFraction := range map[*Window]float64{all: 0.5, confirms: 1} {
+		metrics := aggregator.CloseWindow(window).Metrics
+		if metrics.Get(workload.MetricAcknowledgedFraction) != expectedFraction ||
+			metrics.Get(MetricAcknowledgementCount) != 1 || metrics.Get(workload.MetricLateExecutionFraction) != 0.5 {
+			t.Errorf("the metrics are %v, expected one acknowledgement, the fraction %v and half late executions",
+				metrics, expectedFraction)
+		}
+	}
+}

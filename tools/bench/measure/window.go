@@ -50,6 +50,7 @@ type Window struct {
 	forcedDisconnectCount int64
 	lostSessionCount      int64
 	extraCopyCount        int64
+	executions            history.Executions
 }
 
 type bitSet []uint64
@@ -169,7 +170,9 @@ func (window *Window) addRequest(request *history.Request, validHoldCount, succe
 func (window *Window) addIncident(incident *history.Incident) {
 	switch {
 	case incident.Kind == history.IncidentDropped:
-		window.addUnacknowledged(incident.Client, incident.Time)
+		if operation := incident.GetOperation(); operation == 0 || window.selectsRequest(window.groupMask, operation) {
+			window.addUnacknowledged(incident.Client, incident.Time)
+		}
 	case !window.contains(incident.Time):
 	case incident.Kind == history.IncidentForcedDisconnect:
 		window.forcedDisconnectCount++
@@ -222,6 +225,13 @@ func (window *Window) getMinimumRate() float64 {
 	return minimum
 }
 
+// getLateExecutionFraction assumes that the requests without a recorded result have as many events as the others.
+func (window *Window) getLateExecutionFraction() float64 {
+	counts := window.executions
+	unrecordedCount := float64(counts.UnrecordedEventCount) * float64(counts.RequestCount) / float64(counts.EventCount)
+	return (float64(counts.LateCount) + unrecordedCount) / (float64(counts.RequestCount) + unrecordedCount)
+}
+
 // Metrics that the report adds to those that a criterion can bound.
 const (
 	MetricScheduledCount   workload.Metric = "scheduled_count"
@@ -257,6 +267,7 @@ func (window *Window) computeMetrics() Metrics {
 		float64(scheduledClientCount-window.servedClients.getCount())/float64(scheduledClientCount))
 	metrics.Set(workload.MetricForcedDisconnectCount, float64(window.forcedDisconnectCount))
 	metrics.Set(workload.MetricHoldSuccessFraction, float64(window.successfulHoldCount)/float64(window.validHoldCount))
+	metrics.Set(workload.MetricLateExecutionFraction, window.getLateExecutionFraction())
 	if readCount := window.readLatency.getCount(); readCount > 0 {
 		metrics.Set(MetricReadCount, float64(readCount))
 		metrics.Set(workload.MetricReadLatencyP99Ms, window.readLatency.getQuantileMs(0.99))

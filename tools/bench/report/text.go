@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -62,6 +63,7 @@ var latencyColumns = []metricColumn{
 	{"generator GCs", measure.MetricGeneratorCollectionCount},
 	{"feed lag p99", workload.MetricFeedLagP99Ms},
 	{"read p99", workload.MetricReadLatencyP99Ms},
+	{"late executions", workload.MetricLateExecutionFraction},
 }
 
 var cpuColumns = []metricColumn{
@@ -104,8 +106,11 @@ func appendColumnValues(row []string, columns []metricColumn, metrics measure.Me
 	return row
 }
 
-// getPhaseTable has one row per phase or search step.
+// getPhaseTable has one row per phase or search step, and omits the metrics that the run lacks.
 func (report *Report) getPhaseTable(title string, columns []metricColumn) Table {
+	columns = slices.DeleteFunc(slices.Clone(columns), func(column metricColumn) bool {
+		return math.IsNaN(report.Metrics.Get(column.metric))
+	})
 	table := Table{title, [][]string{appendColumnNames([]string{"phase", "offered/s"}, columns)}}
 	for _, phase := range report.Phases {
 		table.Rows = append(table.Rows,

@@ -43,6 +43,8 @@ const (
 	heapBytesPerClient = 8 << 10
 	// heapBytesPerRequest replaces it for deeply pipelined clients.
 	heapBytesPerRequest, heapBytesPerOrder = 1 << 10, 96
+	// heapBytesPerCall covers a call with a timeout, which waits with its events.
+	heapBytesPerCall = 512
 	// setupBytesPerClient covers its connections and the garbage of their handshakes.
 	setupBytesPerClient = 24 << 10
 )
@@ -361,7 +363,8 @@ func (w *worker) startGenerator(ctx context.Context, assignment *generator.Assig
 	}
 	clientCount, inFlightCount := assignment.CountClients()
 	loadBytes := max(heapBytesPerClient*clientCount, heapBytesPerRequest*inFlightCount) +
-		heapBytesPerOrder*assignment.OrderCount*assignment.StreamCount/assignment.TotalStreamCount
+		(heapBytesPerOrder*assignment.OrderCount+heapBytesPerCall*assignment.CallCount)*
+			assignment.StreamCount/assignment.TotalStreamCount
 	w.ballast = make([]byte, loadBytes/2)
 	heap.AdviseHugePages(setupBytesPerClient*clientCount + loadBytes)
 	load, err := generator.New(assignment, generator.Environment{

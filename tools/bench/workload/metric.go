@@ -36,6 +36,7 @@ const (
 	MetricReplicaMessagesPerS          Metric = "replica_messages_per_s"
 	MetricArchiveLagMaxS               Metric = "archive_lag_max_s"
 	MetricReadLatencyP99Ms             Metric = "read_latency_p99_ms"
+	MetricLateExecutionFraction        Metric = "late_execution_fraction"
 )
 
 var knownMetrics = []Metric{
@@ -47,7 +48,7 @@ var knownMetrics = []Metric{
 	MetricPeakDiskMiB, MetricRSSGrowthRatio, MetricRequestsPerPrepare,
 	MetricServerCPUUsPerRequest, MetricSchedulingLagP99Ms, MetricFeedLagP99Ms, MetricExtraRequestFraction,
 	MetricStealCPUS, MetricClientPacketsPerRequest, MetricReplicaMessagesPerS, MetricArchiveLagMaxS,
-	MetricReadLatencyP99Ms,
+	MetricReadLatencyP99Ms, MetricLateExecutionFraction,
 }
 
 // IsRequestLatency reports whether the metric is a percentile of the requests' latency.

@@ -27,6 +27,9 @@ const (
 	MaxConsumerCount    = 16
 	maxReadsPerS        = 1_000_000
 	maxFaultDelayMs     = 10_000
+	maxCallTimeoutMs    = 60_000
+	maxCallRetryCount   = 100
+	maxCPUCount         = 1024
 	maxPhaseCount       = 1000
 	maxCriterionCount   = 1000
 	// sumTolerance allows for probabilities rounded to two decimals, such as three times 0.33.
@@ -97,6 +100,8 @@ func (workload *Workload) Validate() error {
 	v.requireCount("replica_count", workload.ReplicaCount, MinReplicaCount, MaxReplicaCount)
 	v.requireCount("replica_count plus the add_member actions", workload.GetTotalReplicaCount(), MinReplicaCount,
 		MaxReplicaCount)
+	v.requireCount("cpu_counts.replica", workload.CPUCounts.Replica, 0, maxCPUCount)
+	v.requireCount("cpu_counts.gateways", workload.CPUCounts.Gateways, 0, maxCPUCount)
 	v.validateInventory(workload.Inventory)
 	v.validateClients(&workload.Clients)
 	v.requireCount("consumers.count", workload.Consumers.Count, 0, MaxConsumerCount)
@@ -153,6 +158,10 @@ func (v *validator) validateClients(clients *Clients) {
 	v.requireCount("clients.count", clients.Count, len(clients.Groups), MaxClientCount)
 	v.requireRange("clients.retry_timeout_ms", clients.RetryTimeoutMs, 0, MaxDurationS*1000)
 	v.requireRange("clients.queue_timeout_ms", clients.QueueTimeoutMs, 0, MaxDurationS*1000)
+	if clients.CallTimeoutMs != 0 || clients.CallRetryCount != 0 {
+		v.requireRange("clients.call_timeout_ms", clients.CallTimeoutMs, 1, maxCallTimeoutMs)
+	}
+	v.requireCount("clients.call_retry_count", clients.CallRetryCount, 0, maxCallRetryCount)
 	clientSum, requestSum := 0.0, 0.0
 	for index, group := range clients.Groups {
 		path := fmt.Sprintf("clients.groups[%d]", index)

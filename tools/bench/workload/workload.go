@@ -17,6 +17,7 @@ type Workload struct {
 	Seed         uint64      `json:"seed"`
 	Profiles     []string    `json:"profiles,omitempty"`
 	ReplicaCount int         `json:"replica_count"`
+	CPUCounts    CPUCounts   `json:"cpu_counts,omitzero"`
 	HasArchive   bool        `json:"archive,omitempty"`
 	Inventory    Inventory   `json:"inventory"`
 	Clients      Clients     `json:"clients"`
@@ -26,6 +27,13 @@ type Workload struct {
 	Phases       []Phase     `json:"phases"`
 	Faults       []Fault     `json:"faults,omitempty"`
 	PassCriteria []Criterion `json:"pass_criteria,omitempty"`
+}
+
+// CPUCounts confines the nodes of a local cluster. A count of 0 is derived from the load.
+type CPUCounts struct {
+	// Replica applies to each replica, and Gateways to all gateways together.
+	Replica  int `json:"replica"`
+	Gateways int `json:"gateways"`
 }
 
 // Inventory is the venue that setup creates.
@@ -62,7 +70,16 @@ type Clients struct {
 	RetryTimeoutMs float64 `json:"retry_timeout_ms,omitempty"`
 	// QueueTimeoutMs is how long a request may stay unsent before it is dropped.
 	QueueTimeoutMs float64 `json:"queue_timeout_ms"`
+	// CallTimeoutMs, if not 0, is the time after which the caller of a normal client gives up. It then repeats the call
+	// up to CallRetryCount times.
+	CallTimeoutMs  float64 `json:"call_timeout_ms,omitempty"`
+	CallRetryCount int     `json:"call_retry_count,omitempty"`
 	Groups         []Group `json:"groups"`
+}
+
+// GetMaxQueueTime returns the longest time for which a request of any client may stay unsent.
+func (clients *Clients) GetMaxQueueTime() time.Duration {
+	return ConvertMilliseconds(max(clients.QueueTimeoutMs, clients.CallTimeoutMs*float64(1+clients.CallRetryCount)))
 }
 
 // Consumers describes the readers of the change feed. Each uses the public client and reads every change.

@@ -105,6 +105,12 @@ const (
 	// EventReusesCustomer marks each event of a hold that has the customer of its client's previous hold, in a history
 	// with Shape.CustomerLimit. Any other hold that is not redelivered has a new customer.
 	EventReusesCustomer
+	// EventRetried marks each event of a request that repeats an attempt whose caller has given up, and which may have
+	// been applied.
+	EventRetried
+	// EventAbandoned marks each event of an attempt whose caller has given up. The outcome of the call has a record of
+	// its own.
+	EventAbandoned
 )
 
 // Event records one event and, if its request was acknowledged, its result.
@@ -126,6 +132,12 @@ type Event struct {
 // IsRedelivered reports whether the event has the flag EventRedelivered.
 func (event Event) IsRedelivered() bool { return event.Flags&EventRedelivered != 0 }
 
+// IsRepetition reports whether the result is that of a retry whose earlier attempt was applied.
+func (event Event) IsRepetition() bool {
+	return event.Flags&EventRetried != 0 &&
+		(event.Status == reservation.StatusRepeated || event.Status == reservation.StatusAlreadyApplied)
+}
+
 // IsRefused reports whether the cluster lacked the capacity for the event, which then has no effect.
 func (event Event) IsRefused() bool {
 	return event.Status == reservation.StatusStateFull || event.Status == reservation.StatusWorkLimitExceeded ||
@@ -143,7 +155,8 @@ type IncidentKind uint8
 
 // The incident kinds.
 const (
-	// IncidentDropped is a request that was never submitted. Time is its scheduled time.
+	// IncidentDropped is a request that was never submitted, or a call whose last attempt has timed out. Time is its
+	// scheduled time.
 	IncidentDropped IncidentKind = iota + 1
 	// IncidentForcedDisconnect is a connection that the server closed.
 	IncidentForcedDisconnect
@@ -168,8 +181,18 @@ type Incident struct {
 	Time   time.Duration
 	Client uint32
 	Kind   IncidentKind
-	// latency is that of an IncidentRead, in little-endian microseconds.
-	latency [3]uint8
+	// detail is the latency of an IncidentRead, in little-endian microseconds, or the operation of an IncidentDropped.
+	detail [3]uint8
+}
+
+// NewDroppedIncident returns an IncidentDropped. operation is 0 if the request has none yet.
+func NewDroppedIncident(scheduled time.Duration, client uint32, operation reservation.Operation) Incident {
+	return Incident{Time: scheduled, Client: client, Kind: IncidentDropped, detail: [3]uint8{uint8(operation)}}
+}
+
+// GetOperation returns the argument of NewDroppedIncident.
+func (incident *Incident) GetOperation() reservation.Operation {
+	return reservation.Operation(incident.detail[0])
 }
 
 // NewReadIncident returns an IncidentRead, or an IncidentFailedRead if latency is 2^24 microseconds or more.
@@ -179,12 +202,12 @@ func NewReadIncident(scheduled, latency time.Duration) Incident {
 		return Incident{Time: scheduled, Kind: IncidentFailedRead}
 	}
 	return Incident{Time: scheduled, Kind: IncidentRead,
-		latency: [3]uint8{uint8(microseconds), uint8(microseconds >> 8), uint8(microseconds >> 16)}}
+		detail: [3]uint8{uint8(microseconds), uint8(microseconds >> 8), uint8(microseconds >> 16)}}
 }
 
 // GetReadLatency returns the argument of NewReadIncident.
 func (incident *Incident) GetReadLatency() time.Duration {
-	encoded := incident.latency
+	encoded := incident.detail
 	return time.Duration(int(encoded[0])|int(encoded[1])<<8|int(encoded[2])<<16) * time.Microsecond
 }
 
@@ -255,4 +278,13 @@ type FeedLag struct {
 	Scheduled, Duration time.Duration
 	Client              uint32
 	Operation           reservation.Operation
+}
+
+// Executions counts requests that the cluster has executed, whose results arrived at about Time.
+type Executions struct {
+	Time time.Duration
+	// RequestCount requests have a recorded result, for EventCount events. The callers of LateCount had given up.
+	RequestCount, EventCount, LateCount int
+	// UnrecordedEventCount events were executed between them, for requests whose results no client has received.
+	UnrecordedEventCount int
 }
