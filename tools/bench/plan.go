@@ -16,7 +16,7 @@ import (
 // loopCosts are the microseconds of CPU time for a binary request, and for an HTTP request or read.
 type loopCosts struct{ binary, http float64 }
 
-// The costs are those of the slowest processor that was measured (journal/10022-cpus-of-a-local-run.md).
+// The costs are those of the slowest processor that was measured.
 var (
 	generatorCosts, tcpGeneratorCosts = loopCosts{21, 30}, loopCosts{24, 30}
 	gatewayCosts, tcpGatewayCosts     = loopCosts{13, 55}, loopCosts{21, 55}
