@@ -78,7 +78,7 @@ func TestChecksFindWrongAnswersToRetries(t *testing.T) {
 	const confirm, release = reservation.OperationConfirmReservation, reservation.OperationReleaseReservation
 	// The faulty cluster tells each retry of the operation that its earlier attempt was applied.
 	newLostWriteFault := func(operation reservation.Operation, status reservation.Status) modelTour {
-		return modelTour{timeoutFraction: 0.3, unknownFraction: 0.5, answerRetry: func(r *request) []reservation.Result {
+		answerRetry := func(r *request) []reservation.Result {
 			if r.events[0].Operation != operation || r.invalidMask != 0 {
 				return nil
 			}
@@ -87,7 +87,8 @@ func TestChecksFindWrongAnswersToRetries(t *testing.T) {
 				results[index] = reservation.Result{Status: status, Seat: r.events[index].Seat}
 			}
 			return results
-		}}
+		}
+		return modelTour{timeoutFraction: 0.3, unknownFraction: 0.5, answerRetry: answerRetry}
 	}
 	for name, test := range map[string]struct {
 		expectedText string

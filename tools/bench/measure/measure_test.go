@@ -193,7 +193,8 @@ func TestArchiveLagFollowsTheMostCompleteArchive(t *testing.T) {
 }
 
 func TestAbandonedAttemptsAreLateExecutionsAndNoCalls(t *testing.T) {
-	clients := workload.Clients{Count: 1, Groups: []workload.Group{{ClientFraction: 1, Behavior: workload.BehaviorNormal}}}
+	clients := workload.Clients{Count: 1,
+		Groups: []workload.Group{{ClientFraction: 1, Behavior: workload.BehaviorNormal}}}
 	aggregator, interval := NewAggregator(&clients, 1), Interval{End: time.Second}
 	all := aggregator.AddWindow(interval, interval, NormalGroups)
 	confirms := aggregator.AddOperationWindow(interval, interval, NormalGroups, reservation.OperationConfirm)
