@@ -31,7 +31,10 @@ func (o Operations) submitLookups(ctx context.Context, events []reservation.Even
 		if len(limitedEvents) == 0 {
 			break
 		}
-		time.Sleep(workLimitRetryDelay)
+		select {
+		case <-time.After(workLimitRetryDelay):
+		case <-ctx.Done(): // Submit reports it.
+		}
 		retried, err := o.submitter.Submit(ctx, limitedEvents...)
 		if err != nil {
 			return nil, err

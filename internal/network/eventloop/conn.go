@@ -57,6 +57,7 @@ type Conn struct {
 
 	isReadable     bool // the socket may have input for which no further event will arrive
 	hasPeerClosed  bool
+	hasInputEnded  bool // HandleInputEnd was called
 	isPaused       bool
 	mustRedeliver  bool // input is presented again without waiting for more
 	isReadQueued   bool
@@ -243,7 +244,7 @@ func (c *Conn) handleEvents(events uint32) {
 			c.readInput()
 		}
 	}
-	if c.isPaused && events&(unix.EPOLLHUP|unix.EPOLLERR) != 0 {
+	if (c.isPaused || c.hasInputEnded) && events&(unix.EPOLLHUP|unix.EPOLLERR) != 0 {
 		c.abort(unix.ECONNRESET)
 	}
 	if c.isWriteBlocked && events&unix.EPOLLOUT != 0 && c.writeOutput() {

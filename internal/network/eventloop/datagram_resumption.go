@@ -71,7 +71,7 @@ func (e *DatagramEndpoint) resumeSession(slot int, packet []byte, source *rawAdd
 		conn: conn, endpoint: e, stream: stream, peer: *source, hasPeer: true, sourceControl: state.sourceControl,
 	}
 	e.sessions[slot] = conn.datagram
-	state.listener.attachHandler(conn)
+	conn.attachHandler(state.listener.accept)
 	return e.sessions[slot]
 }
 

@@ -3,6 +3,7 @@ package eventloop
 import (
 	"container/list"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -22,6 +23,8 @@ type tlsHandshake struct {
 	session       *tlsSession
 	configuration *tls.Config
 	isClient      bool
+	// plaintextResponse is that of AdoptOptions.
+	plaintextResponse []byte
 
 	priority     handshakePriority
 	queueElement *list.Element
@@ -176,6 +179,11 @@ func (*tlsHandshake) SetWriteDeadline(time.Time) error { return nil }
 
 func (h *tlsHandshake) finishHandshake() {
 	conn := h.session.conn
+	if recordError, isNotTLS := errors.AsType[tls.RecordHeaderError](h.err); isNotTLS && recordError.Conn != nil &&
+		h.plaintextResponse != nil {
+		h.session.queueCiphertext(h.plaintextResponse)
+		conn.Flush()
+	}
 	if h.err != nil {
 		conn.abort(fmt.Errorf("TLS handshake with %s: %w", conn.remoteAddress, h.err))
 	}

@@ -1,6 +1,7 @@
 package eventloop
 
 import (
+	"cmp"
 	"container/list"
 	"time"
 )
@@ -35,6 +36,8 @@ type handshakeScheduler struct {
 	queuedCount int
 	// budgetTime is the time up to which the handshakes have used their share.
 	budgetTime time.Duration
+	// maxOrderedWait is LoopOptions.MaxOrderedHandshakeWait.
+	maxOrderedWait time.Duration
 }
 
 func (s *handshakeScheduler) addHandshake(now time.Duration, h *tlsHandshake) {
@@ -59,7 +62,7 @@ func (s *handshakeScheduler) takeNextHandshake(now time.Duration) *tlsHandshake 
 		priority++
 	}
 	next := s.queues[priority].Front().Value.(*tlsHandshake)
-	if priority != priorityResuming && now-next.queueTime >= maxOrderedWait {
+	if priority != priorityResuming && now-next.queueTime >= cmp.Or(s.maxOrderedWait, maxOrderedWait) {
 		next = s.queues[priority].Back().Value.(*tlsHandshake)
 	}
 	s.removeHandshake(next)

@@ -2,7 +2,6 @@ package eventloop
 
 import (
 	"fmt"
-	"io"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -61,7 +60,7 @@ func (c *Conn) continueReading() {
 // readInput reads the socket once. A short read proves that the socket is empty, so the usual
 // second read that ends in EAGAIN is not needed.
 func (c *Conn) readInput() {
-	if !c.isReadable || c.isPaused || c.state == stateClosed {
+	if !c.isReadable || c.isPaused || c.hasInputEnded || c.state == stateClosed {
 		return
 	}
 	if c.state == stateHandshaking && c.tls.handshake.isInputEnd {
@@ -91,7 +90,7 @@ func (c *Conn) readInput() {
 		c.tls.handshake.endInput()
 		return
 	case count == 0:
-		c.CloseWithReason(io.EOF)
+		c.endInput()
 		return
 	case c.tls != nil:
 		c.isReadable = count == len(space) || c.hasPeerClosed

@@ -169,26 +169,12 @@ func (l *Listener) discard(fd int) {
 
 // adopt runs on loop and turns an accepted socket into one of its connections.
 func (l *Listener) adopt(loop *Loop, fd int, address netip.AddrPort, connectionCount int) {
-	conn := newConn(loop)
-	if loop.register(fd, connEvents, conn) != nil {
-		l.discard(fd)
-		return
-	}
-	conn.fd, conn.listener, conn.remoteAddress, conn.state = int32(fd), l, address, stateHandshaking
-	conn.acceptedCount = int32(connectionCount)
-	if l.options.TLS != nil {
-		conn.tls = newTLSSession(conn, l.options.TLS, false)
-		conn.startOpenTimer(l.options.HandshakeTimeout)
-	}
-	l.attachHandler(conn)
-}
-
-// attachHandler runs on the loop of a new connection.
-func (l *Listener) attachHandler(conn *Conn) {
-	conn.handler = l.accept(conn)
-	if conn.handler == nil {
-		conn.Close()
-	} else if conn.tls == nil && conn.state != stateClosed {
-		conn.markOpen()
+	options := AdoptOptions{TLS: l.options.TLS, HandshakeTimeout: l.options.HandshakeTimeout}
+	err := loop.Adopt(fd, address, options, func(conn *Conn) Handler {
+		conn.listener, conn.acceptedCount = l, int32(connectionCount)
+		return l.accept(conn)
+	})
+	if err != nil {
+		l.connectionCount.Add(-1)
 	}
 }

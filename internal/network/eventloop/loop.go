@@ -73,6 +73,10 @@ type LoopOptions struct {
 	// those with output, or twice those that it has read from, are more. Input is then handled between the
 	// parts of a burst of output.
 	MaxFlushCount int
+	// MaxOrderedHandshakeWait, if positive, replaces maxOrderedWait.
+	MaxOrderedHandshakeWait time.Duration
+	// ParksWhenIdle lets a loop without events sleep until its next deadline, and release its processor meanwhile.
+	ParksWhenIdle bool
 }
 
 // descriptorOwner receives the epoll events of one descriptor.
@@ -148,7 +152,8 @@ func NewLoop(options LoopOptions) (*Loop, error) {
 	}
 	loop := &Loop{
 		poller: poller{epollFD: epollFD, lastPollTime: ReadClock(),
-			coalescingInterval: options.CoalescingInterval},
+			coalescingInterval: options.CoalescingInterval, parksWhenIdle: options.ParksWhenIdle},
+		handshakes:    handshakeScheduler{maxOrderedWait: options.MaxOrderedHandshakeWait},
 		now:           ReadClock(),
 		maxFlushCount: cmp.Or(options.MaxFlushCount, math.MaxInt),
 		readBuffer:    make([]byte, sharedReadBufferSize),

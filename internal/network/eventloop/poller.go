@@ -12,6 +12,8 @@ import (
 const (
 	// maxWait lets an idle loop yield before the runtime preempts it.
 	maxWait = 7 * time.Millisecond
+	// maxParkedWait replaces it in a parked loop.
+	maxParkedWait = time.Minute
 	// loadWindow is the period over which the event rate is measured for coalescing.
 	loadWindow        = 2 * time.Millisecond
 	defaultTimerSlack = 50 * time.Microsecond
@@ -34,6 +36,8 @@ type poller struct {
 	hasMillisecondTimeout bool
 	// keepsProcessor hides the waits from the Go scheduler. See ClaimProcessors.
 	keepsProcessor bool
+	// parksWhenIdle is that of LoopOptions. Such a loop isParked after a wait of maxWait without an event.
+	parksWhenIdle, isParked bool
 	// runtimePoller is set in a running loop without keepsProcessor.
 	runtimePoller *runtimePoller
 
@@ -64,7 +68,11 @@ func (p *poller) waitForCoalescing() (isCoalescing bool) {
 // wait returns the ready events, blocking until deadline if there is none.
 func (p *poller) wait(deadline time.Duration) ([]unix.EpollEvent, error) {
 	startTime := ReadClock()
-	timeout := min(max(deadline-startTime, 0), maxWait)
+	maxTimeout := maxWait
+	if p.isParked {
+		maxTimeout = maxParkedWait
+	}
+	timeout := min(max(deadline-startTime, 0), maxTimeout)
 	if timeout > defaultTimerSlack {
 		timeout -= defaultTimerSlack // The kernel adds it again.
 	}
@@ -81,6 +89,7 @@ func (p *poller) wait(deadline time.Duration) ([]unix.EpollEvent, error) {
 			return nil, fmt.Errorf("wait for epoll events: %w", errno)
 		}
 	}
+	p.isParked = p.parksWhenIdle && count == 0 && deadline-startTime > maxWait
 	p.isSaturated = count == len(p.events)
 	p.measureLoad(count)
 	return p.events[:count], nil
@@ -127,7 +136,7 @@ func (p *poller) callEpollWait(timeout time.Duration) (int, unix.Errno) {
 // callBlocking makes a system call that may sleep. Its arguments may point into p, which is on the heap and so does
 // not move.
 func (p *poller) callBlocking(number, first, second, third, fourth uintptr) (int, unix.Errno) {
-	if p.keepsProcessor {
+	if p.keepsProcessor && !p.isParked {
 		result, _, errno := unix.RawSyscall6(number, first, second, third, fourth, 0, 0)
 		return int(result), errno
 	}

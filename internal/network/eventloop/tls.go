@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
+	"io"
 )
 
 // maxEncryptionBatchSize bounds the ciphertext that is produced ahead of one socket write.
@@ -74,11 +75,16 @@ func (s *tlsSession) handleCiphertext(ciphertext []byte) {
 	} else {
 		conn.loop.plaintextBuffer = plaintext
 	}
+	isInputEnd := errors.Is(err, io.EOF)
+	conn.hasPeerClosed = conn.hasPeerClosed || isInputEnd
 	if len(plaintext) > keptCount {
 		conn.deliverInput(plaintext, isOwnBuffer)
 	}
-	// The handler may have switched to datagrams.
-	if err != nil && conn.tls != nil {
+	switch {
+	case err == nil || conn.tls == nil: // The handler may have switched to datagrams.
+	case isInputEnd:
+		conn.endInput()
+	default:
 		conn.CloseWithReason(err)
 	}
 }

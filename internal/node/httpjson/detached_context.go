@@ -50,6 +50,9 @@ func (c *DetachedContext) Cancel() {
 }
 
 func (c *DetachedContext) observeContext() context.Context {
+	if exchange := getExchange(c.values); exchange != nil { // The observer is about to wait.
+		exchange.LeaveLoop()
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.observed == nil {

@@ -99,6 +99,7 @@ func ConvertError(err error) *Error {
 		return converted
 	}
 	statusCode, code := http.StatusServiceUnavailable, "unavailable"
+	isOutcomeUnknown := errors.Is(err, logclient.ErrOutcomeUnknown) || errors.Is(err, packlog.ErrOutcomeUnknown)
 	switch {
 	case IsInputError(err):
 		statusCode, code = http.StatusBadRequest, "invalid_request"
@@ -114,6 +115,11 @@ func ConvertError(err error) *Error {
 		statusCode, code = http.StatusGone, "offset_not_retained"
 	case errors.Is(err, gateway.ErrOverloaded):
 		code = "overloaded"
+	case errors.Is(err, ErrCallerTimeout):
+		code = "overloaded"
+		if isOutcomeUnknown {
+			code = "deadline_exceeded"
+		}
 	case errors.Is(err, context.DeadlineExceeded):
 		statusCode, code = http.StatusGatewayTimeout, "timeout"
 	}
@@ -124,7 +130,7 @@ func ConvertError(err error) *Error {
 	if refusal, isRefusal := errors.AsType[*wire.Refusal](err); isRefusal {
 		converted.retryAfter = refusal.RetryAfter
 	}
-	if errors.Is(err, logclient.ErrOutcomeUnknown) || errors.Is(err, packlog.ErrOutcomeUnknown) {
+	if isOutcomeUnknown {
 		converted.Outcome = OutcomeUnknown
 		converted.Message += "; repeat the request, with the same Idempotency-Key if it had one"
 	}

@@ -88,6 +88,9 @@ func (r *Router[C]) callEndpoint(
 		return nil, NewError(http.StatusMethodNotAllowed, "method_not_allowed", "method is %s, expected %s",
 			request.Method, methods)
 	}
+	if exchange := getExchange(request.Context()); exchange != nil {
+		exchange.EnableDropping()
+	}
 	// The request's context ends when the caller half-closes, although it still waits for the response.
 	if request.Method == http.MethodPost {
 		return endpoint(context.WithoutCancel(request.Context()), request, caller)

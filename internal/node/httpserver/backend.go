@@ -49,36 +49,6 @@ func getSender(ctx context.Context) (sender gateway.Sender) {
 	return sender
 }
 
-func awaitReply(
-	ctx context.Context, backend Backend, sender gateway.Sender, batch multibatch.Batch,
-) (multibatch.Reply, error) {
-	connection := getConnection(ctx)
-	waiter := acquireReplyWaiter(connection)
-	backend.Submit(sender, batch, waiter.complete)
-	var stopping, aborted <-chan struct{}
-	var timedOut <-chan time.Time
-	if connection != nil {
-		if result := waiter.awaitUsualReply(connection.watchdog); !result.isOverdue {
-			return result.reply, result.err
-		}
-		stopping, aborted = connection.listenerCtx.Done(), connection.aborted
-	}
-	for {
-		select {
-		case result := <-waiter.completions:
-			return result.reply, result.err
-		case <-ctx.Done():
-			return multibatch.Reply{}, ctx.Err()
-		case <-stopping:
-			stopping, timedOut = nil, time.After(drainCommitTimeout)
-		case <-timedOut:
-			return multibatch.Reply{}, errStopping
-		case <-aborted:
-			return multibatch.Reply{}, errStopping
-		}
-	}
-}
-
 // awaitReplyWithinRate lets the credential's rate refuse only the first batch of a request, and delay the later ones.
 // Otherwise a request with more events than one burst, such as an import, would fail at each repetition. A query
 // that can wait no longer borrows the rate instead.
@@ -92,9 +62,19 @@ func awaitReplyWithinRate(ctx context.Context, backend Backend, batch multibatch
 		deadline, isSet := ctx.Deadline()
 		sender.MayBorrowRate = batch.Kind == multibatch.KindQuery && request != nil && request.hasReply.Load() &&
 			isSet && time.Until(deadline) < minQueryWaitTimeout
-		reply, err := awaitReply(ctx, backend, sender, batch)
+		var refusalTime time.Duration
+		if request != nil && request.isDroppable.Load() {
+			refusalTime = request.refusalTime
+			if err := request.checkCallerWaits(batch.Kind); err != nil {
+				return multibatch.Reply{}, err
+			}
+		}
+		reply, err := awaitReply(ctx, request, pendingSubmission{backend: backend, sender: sender, batch: batch}, refusalTime)
 		if err == nil && request != nil {
 			request.hasReply.Store(true)
+			if batch.Kind != multibatch.KindQuery && !batch.IsKeyLookup {
+				request.isDroppable.Store(false)
+			}
 		}
 		if !waitForRate(ctx, err) {
 			return reply, err
@@ -121,6 +101,7 @@ func delayLaterBatch(ctx context.Context, delay time.Duration) bool {
 		isSet && time.Until(deadline) < delay+MinWriteTimeout {
 		return false
 	}
+	request.LeaveLoop()
 	select {
 	case <-time.After(delay):
 	case <-ctx.Done():

@@ -2,7 +2,6 @@ package httpserver
 
 import (
 	"context"
-	"io"
 	"net"
 	"net/http"
 	"sync"
@@ -38,7 +37,6 @@ type budgetListener struct {
 	connections  sync.Map      // Its keys are the admitted, open *budgetConnection values.
 	closeSocket  func() error  // It closes Listener once, and does not end ctx.
 	isDraining   atomic.Bool
-	watchdog     replyWatchdog
 	shares       *connectionShares // Only LimitConnections sets it.
 	observer     LoadObserver      // It may be nil.
 
@@ -68,16 +66,14 @@ func (l *budgetListener) Accept() (net.Conn, error) {
 		_ = socket.Close() // Nothing was read or written.
 		return nil, err
 	}
-	connection := &budgetConnection{
-		Conn: socket, transport: socket, isRefused: isRefused, openTime: readOpenTime(socket),
-	}
+	connection := &budgetConnection{Conn: socket, isRefused: isRefused, openTime: readOpenTime(socket)}
 	if isRefused {
 		connection.release = sync.OnceFunc(func() { <-l.refusalSlots })
 		l.anonymousRefused.addConnection(connection)
 		return connection, nil
 	}
 	connection.listenerCtx, connection.aborted, connection.pauses = l.ctx, l.aborted, l.pauses
-	connection.isDraining, connection.watchdog = &l.isDraining, &l.watchdog
+	connection.isDraining = &l.isDraining
 	connection.shares, connection.observer = l.shares, l.observer
 	connection.release = sync.OnceFunc(func() {
 		l.connections.Delete(connection)
@@ -115,8 +111,8 @@ func (l *budgetListener) Close() error {
 }
 
 type budgetConnection struct {
+	// A Server replaces Conn with a *loopStream.
 	net.Conn
-	transport   io.ReadWriter // It reads and writes Conn.
 	flow        gateway.Flow
 	listenerCtx context.Context
 	isRefused   bool
@@ -127,7 +123,6 @@ type budgetConnection struct {
 	aborted     <-chan struct{}
 	isDraining  *atomic.Bool
 	phase       atomic.Int32
-	watchdog    *replyWatchdog
 	observer    LoadObserver
 	// inputTime is a getBootTime at or after which the last input has arrived.
 	inputTime atomic.Int64
@@ -139,19 +134,21 @@ type budgetConnection struct {
 	// These belong to a listener of LimitConnections.
 	shares            *connectionShares
 	isBetweenRequests atomic.Bool
-
-	readDeadline, writeDeadline deferredDeadline
-	isClosed                    atomic.Bool
+	isClosed          atomic.Bool
 }
 
 // Close implements net.Conn.
 func (c *budgetConnection) Close() error {
+	defer c.releaseResources()
+	return c.Conn.Close()
+}
+
+func (c *budgetConnection) releaseResources() {
 	c.isClosed.Store(true)
 	c.unbindBearer()
 	c.endAnonymity()
 	c.releaseShare()
-	defer c.release()
-	return c.Conn.Close()
+	c.release()
 }
 
 // CloseWrite lets a server deliver a response before it closes a connection with unread input.

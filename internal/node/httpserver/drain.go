@@ -67,6 +67,7 @@ func (s *Server) FinishDrain() {
 func (c *budgetConnection) withholdResponse(ctx context.Context, deadline time.Time) {
 	if time.Now().Before(deadline) {
 		c.phase.Store(phaseWithheld)
+		LeaveLoop(ctx)
 		select {
 		case <-ctx.Done():
 		case <-time.After(time.Until(deadline)):
@@ -113,11 +114,4 @@ func (c *budgetConnection) serveRequest(handler http.Handler, writer http.Respon
 	}
 	defer c.phase.Store(phaseAnswered)
 	handler.ServeHTTP(writer, request)
-}
-
-// Write implements net.Conn. The first output answers a read, which may be an endless stream.
-func (c *budgetConnection) Write(data []byte) (int, error) {
-	size, err := c.writeUntilDeadline(data)
-	c.phase.CompareAndSwap(phaseUnansweredRead, phaseAnswered)
-	return size, err
 }

@@ -97,6 +97,7 @@ func (g *historyGuard) checkValue(request *http.Request, expected string) error 
 	if err != nil {
 		return httpjson.NewInputError("%v", err)
 	}
+	LeaveLoop(request.Context())
 	for deadline := time.Now().Add(historyTimeout); g.getValue() == ""; time.Sleep(historyPollInterval) {
 		if time.Now().After(deadline) {
 			return httpjson.NewError(http.StatusServiceUnavailable, "unavailable",

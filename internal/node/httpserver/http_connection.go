@@ -1,214 +1,352 @@
 package httpserver
 
 import (
-	"bufio"
+	"bytes"
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"io"
-	"math"
 	"net"
 	"net/http"
-	"runtime/debug"
-	"sync/atomic"
+	"slices"
 	"time"
 
-	"golang.org/x/net/http/httpguts"
+	"golang.org/x/sys/unix"
 
-	"github.com/palomar-seats/packlog/internal/node/httpjson"
+	"github.com/palomar-seats/packlog/internal/network/eventloop"
 )
 
 const (
 	readBufferSize = 4 << 10
+	// maxHeadSize leaves room for the request line beside maxHeaderSize.
+	maxHeadSize = maxHeaderSize + readBufferSize
 	// lingerTimeout bounds the wait for the caller's close. Closing a socket with unread input resets the connection,
 	// which can discard the last response.
 	lingerTimeout = 500 * time.Millisecond
+	// responseTimeout is the write deadline of a handler that sets none.
+	responseTimeout = 2*TransferTimeout + DefaultRequestTimeout
 )
 
-// The values of httpConnection.state.
+type connectionState uint8
+
 const (
-	stateActive = iota
-	stateIdle
-	stateInterrupted
+	stateIdle        connectionState = iota // The handshake may be incomplete.
+	stateReadingHead                        // A request has begun.
+	stateAwaitingTurn
+	stateServing
+	stateHijacked // The handler has returned.
+	stateClosing  // The socket has not accepted all output yet.
+	stateLingering
+	stateReleased
 )
 
-// expiredDeadline interrupts a read.
-var expiredDeadline = time.Unix(1, 0)
-
-// httpConnection passes the requests of one connection to an http.Handler. It lacks the second goroutine, the contexts
-// and the buffers that http.Server adds to each request (journal/2242-http-server.md).
+// httpConnection is the eventloop.Handler that passes the requests of one connection to an http.Handler. Its fields
+// belong to the loop, except for stream, and for exchange in stateServing.
 type httpConnection struct {
 	server *Server
+	loop   *httpLoop
 	socket *budgetConnection
-	// stream is socket, or the TLS connection over it. reader buffers input, which reads stream.
-	stream net.Conn
-	input  io.LimitedReader
-	reader *bufio.Reader
+	conn   *eventloop.Conn
+	stream loopStream
+
+	state    connectionState
+	isClosed bool
+	// isHijackEnded says that the handler has closed the hijacked connection.
+	isHijackEnded bool
+	// arrivalTime is an eventloop.ReadClock time at or after which the current request has arrived. Between two
+	// requests it is 0.
+	arrivalTime      time.Duration
+	waitingCoroutine *coroutine
+	exchange         exchange
+	pacing           *pacedConnection
+
+	// handleDueTime runs at dueTime. timer may be earlier, so that most requests change no timer.
+	dueTime, timerTime time.Duration
+	timer              *eventloop.Timer
 
 	remoteAddress string
 	tlsState      *tls.ConnectionState
-	state         atomic.Int32
-	pacing        pacedConnection
-
-	hasUnreadInput, isHijacked bool
 }
 
-func newHTTPConnection(server *Server, socket *budgetConnection) *httpConnection {
-	c := &httpConnection{server: server, socket: socket, stream: socket, remoteAddress: socket.RemoteAddr().String()}
-	if server.tlsConfig != nil {
-		c.stream = tls.Server(socket, server.tlsConfig)
-	}
-	c.input.R, socket.transport = c.stream, newDirectSocket(socket.Conn)
-	c.reader = bufio.NewReaderSize(&c.input, readBufferSize)
-	return c
-}
-
-func (c *httpConnection) serveRequests() {
-	defer c.closeStream()
-	defer func() {
-		if cause := recover(); cause != nil && cause != any(http.ErrAbortHandler) {
-			c.server.logger.Error("an HTTP handler panicked", "error", cause, "stack", string(debug.Stack()))
-		}
-	}()
-	for timeout := readHeaderTimeout; c.awaitRequest(timeout); timeout = idleTimeout {
-		c.awaitTurn()
-		parsed, err := c.readRequest()
-		if refusal, isRefused := errors.AsType[*httpjson.Error](err); isRefused {
-			c.writeLastError(refusal)
-		}
-		if err != nil || !c.answerRequest(&parsed.request, c.server.handler) {
-			return
-		}
-		if c.server.reusesRequests {
-			parsed.releaseRequest()
-		}
-	}
-}
-
-// awaitRequest reports whether the first byte of a request has arrived.
-func (c *httpConnection) awaitRequest(timeout time.Duration) bool {
-	c.socket.readDeadline.deferDeadline(time.Now().Add(timeout))
-	c.input.N = maxHeaderSize + readBufferSize
-	c.state.Store(stateIdle)
-	if !c.completeHandshake() {
-		return false
-	}
-	start, err := c.reader.Peek(1)
-	for err == nil && (start[0] == '\r' || start[0] == '\n') { // RFC 9112, section 2.2.
-		_, _ = c.reader.Discard(1)
-		start, err = c.reader.Peek(1)
-	}
-	if c.state.CompareAndSwap(stateIdle, stateActive) {
-		return err == nil
-	}
-	// A request in transit gets this as its response. Without one, its caller could not know that nothing was applied.
-	if c.server.listener.isDraining.Load() {
-		c.writeLastError(errStopping)
-	}
-	return false
-}
-
-// interruptIfIdle ends the connection unless a request has begun. Any goroutine may call it.
-func (c *httpConnection) interruptIfIdle() {
-	if c.state.CompareAndSwap(stateIdle, stateInterrupted) {
-		_ = c.socket.SetReadDeadline(expiredDeadline)
-	}
-}
-
-func (c *httpConnection) completeHandshake() bool {
-	tlsStream, hasTLS := c.stream.(*tls.Conn)
-	if !hasTLS || c.tlsState != nil {
-		return true
-	}
-	_ = c.socket.SetWriteDeadline(time.Now().Add(readHeaderTimeout))
-	err := tlsStream.HandshakeContext(c.server.ctx)
-	if err == nil {
-		c.tlsState = new(tlsStream.ConnectionState())
-		return true
-	}
-	if recordError, isNotTLS := errors.AsType[tls.RecordHeaderError](err); isNotTLS && recordError.Conn != nil {
-		c.stream = c.socket
-		c.writeLastError(httpjson.NewInputError("the caller has sent an HTTP request to an HTTPS server"))
-	}
-	c.server.logger.Debug("TLS handshake failed", "address", c.remoteAddress, "error", err)
-	return false
-}
-
-// readRequest returns an *httpjson.Error if the caller awaits a response.
-func (c *httpConnection) readRequest() (*parsedRequest, error) {
-	startTime := time.Now()
-	c.socket.readDeadline.deferDeadline(startTime.Add(readHeaderTimeout))
-	parsed, err := parseRequest(c.reader)
-	if err != nil {
-		return nil, c.convertReadError(err)
-	}
-	c.input.N = math.MaxInt64
-	c.socket.readDeadline.deferDeadline(startTime.Add(TransferTimeout))
-	parsed.request.RemoteAddr, parsed.request.TLS = c.remoteAddress, c.tlsState
-	return parsed, validateRequest(&parsed.request)
-}
-
-func newProtocolError(statusCode int, format string, arguments ...any) error {
-	return httpjson.NewError(statusCode, "invalid_request", format, arguments...)
-}
-
-func (c *httpConnection) convertReadError(err error) error {
-	if c.input.N <= 0 {
-		return newProtocolError(http.StatusRequestHeaderFieldsTooLarge, "the headers exceed %d bytes", maxHeaderSize)
-	}
-	if _, hasFailed := errors.AsType[*net.OpError](err); hasFailed {
+// adoptSocket replaces the Conn of socket with the stream of a connection on a loop.
+func (s *Server) adoptSocket(socket *budgetConnection) error {
+	address, _ := socket.RemoteAddr().(*net.TCPAddr)
+	c := &httpConnection{server: s, socket: socket, remoteAddress: address.String()}
+	c.stream.owner, c.stream.localAddress, c.stream.remoteAddress = c, socket.LocalAddr(), address
+	c.stream.sendOutputFunc, c.stream.isAbandonedFunc = c.stream.sendOutput, c.stream.isAbandoned
+	c.stream.writeDeadline = eventloop.NoDeadline
+	c.arrivalTime = eventloop.ReadClock() - (getBootTime() - socket.openTime)
+	var err error
+	if c.loop, err = s.loops.selectLoop(s); err != nil {
 		return err
 	}
-	return newProtocolError(http.StatusBadRequest, "%.200v", err)
-}
-
-// validateRequest has the checks that parseRequest leaves to a server.
-func validateRequest(request *http.Request) error {
-	if request.ProtoMajor != 1 {
-		return newProtocolError(http.StatusHTTPVersionNotSupported, "protocol is %s, expected HTTP/1.1", request.Proto)
+	descriptor, err := takeDescriptor(socket.Conn)
+	if err != nil {
+		return err
 	}
-	if request.Host == "" && request.ProtoMinor > 0 || !httpguts.ValidHostHeader(request.Host) {
-		return newProtocolError(http.StatusBadRequest, "the Host header is missing or malformed")
-	}
-	if values := request.Header["Expect"]; values != nil && values[0] != "" &&
-		!httpguts.HeaderValuesContainsToken(values, "100-continue") {
-		return newProtocolError(http.StatusExpectationFailed, "Expect is %q, expected 100-continue", values)
+	socket.Conn = &c.stream
+	s.connectionCount.Add(1)
+	c.loop.connectionCount.Add(1)
+	isPosted := c.loop.Post(func() {
+		if c.loop.Adopt(descriptor, address.AddrPort(), s.adoptOptions, c.attachConn) != nil {
+			c.releaseConnection()
+		}
+	})
+	if !isPosted {
+		s.connectionCount.Add(-1)
+		return errors.Join(eventloop.ErrLoopStopped, unix.Close(descriptor))
 	}
 	return nil
 }
 
-// answerRequest reports whether the connection can carry another request.
-func (c *httpConnection) answerRequest(request *http.Request, handler http.Handler) bool {
-	c.socket.writeDeadline.deferDeadline(time.Now().Add(2*TransferTimeout + DefaultRequestTimeout))
-	writer := newResponseWriter(c, request)
-	defer writer.ctx.endRequest()
-	defer func() {
-		if request.MultipartForm != nil {
-			_ = request.MultipartForm.RemoveAll() // The handler may have moved the files.
-		}
-	}()
-	if request.Method != http.MethodOptions || request.RequestURI != "*" { // That is a health check.
-		handler.ServeHTTP(writer, request)
+func (c *httpConnection) attachConn(conn *eventloop.Conn) eventloop.Handler {
+	c.conn, c.loop.connections[c] = conn, struct{}{}
+	conn.SetInputLimits(maxStreamBufferSize, eventloop.DefaultMaxInputSize)
+	c.setDueTime(c.loop.GetTime() + readHeaderTimeout)
+	return c
+}
+
+// HandleOpen implements eventloop.Handler.
+func (c *httpConnection) HandleOpen(conn *eventloop.Conn) {
+	if state, hasTLS := conn.GetTLSState(); hasTLS {
+		c.tlsState, c.arrivalTime = &state, 0 // No request has waited in the listen backlog.
 	}
-	return !c.isHijacked && writer.finishResponse()
 }
 
-func (c *httpConnection) writeLastError(err error) {
-	request := &http.Request{ProtoMajor: 1, ProtoMinor: 1, Close: true, Body: http.NoBody}
-	c.answerRequest(request, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-		httpjson.WriteResponse(writer, nil, err)
-	}))
-	c.hasUnreadInput = true
+// HandleData implements eventloop.Handler.
+func (c *httpConnection) HandleData(_ *eventloop.Conn, data []byte) int {
+	if c.state < stateClosing && !c.stream.hasInputEnded { // Only the loop writes that field.
+		isBorrowed := c.stream.addInput(data)
+		c.advance()
+		c.stream.keepInput(isBorrowed)
+	} else if c.state == stateClosing {
+		c.exchange.hasUnreadInput = true
+	}
+	return len(data)
 }
 
-func (c *httpConnection) closeStream() {
-	if c.isHijacked {
+// HandleInputEnd implements eventloop.InputEndHandler.
+func (c *httpConnection) HandleInputEnd(*eventloop.Conn) {
+	c.stream.applyChange(func() { c.stream.hasInputEnded = true })
+	c.advance()
+}
+
+// HandleDrain implements eventloop.DrainHandler.
+func (c *httpConnection) HandleDrain(*eventloop.Conn) {
+	c.stream.applyChange(func() { c.stream.isWriteBlocked = false })
+	c.advance()
+}
+
+// HandleClose implements eventloop.Handler.
+func (c *httpConnection) HandleClose(_ *eventloop.Conn, reason error) {
+	if c.server.adoptOptions.TLS != nil && c.tlsState == nil {
+		c.server.logger.Debug("TLS handshake failed", "address", c.remoteAddress, "error", reason)
+	}
+	c.isClosed = true
+	c.stream.applyChange(func() { c.stream.isClosed = true })
+	c.advance()
+}
+
+// advance follows each event. It does everything that the connection can do now.
+func (c *httpConnection) advance() {
+	if c.waitingCoroutine != nil {
+		c.resumeCoroutine(c.waitingCoroutine)
+	}
+	for c.state <= stateReadingHead && c.conn.IsOpen() && c.beginRequest() {
+	}
+	switch {
+	case c.state == stateServing || c.state == stateReleased:
+	case c.isClosed:
+		c.releaseConnection()
+	case c.state == stateAwaitingTurn:
+		if c.checkWaitingRequest() {
+			c.advance()
+		}
+	case c.state == stateClosing || c.state == stateHijacked && c.isHijackEnded:
+		c.closeAfterOutput()
+	case c.state == stateLingering && c.stream.hasInputEnded:
+		c.conn.Close()
+	}
+}
+
+// peekInput skips empty lines (RFC 9112, section 2.2). It is for the loop, while no handler runs.
+func (s *loopStream) peekInput() []byte {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.discardInput(len(s.input) - len(bytes.TrimLeft(s.input, "\r\n")))
+	return s.input
+}
+
+// beginRequest reports whether a request has started or has queued for its turn.
+func (c *httpConnection) beginRequest() bool {
+	input := c.stream.peekInput()
+	if c.conn.IsWriteBlocked() {
+		return false
+	}
+	if len(input) == 0 {
+		if c.stream.hasInputEnded {
+			c.closeAfterOutput()
+		}
+		return false
+	}
+	if c.state == stateIdle {
+		c.state = stateReadingHead
+		c.arrivalTime = cmp.Or(c.arrivalTime, c.loop.GetTime()-c.loop.GetDelays().Input)
+		c.setDueTime(c.loop.GetTime() + readHeaderTimeout)
+	}
+	c.exchange = exchange{headSize: findHeadSize(input[:min(len(input), maxHeadSize)])}
+	switch {
+	case c.exchange.headSize > 0:
+		c.requestTurn(input)
+	case len(input) >= maxHeadSize:
+		c.refuseConnection(newProtocolError(http.StatusRequestHeaderFieldsTooLarge,
+			"the headers exceed %d bytes", maxHeaderSize))
+	case c.stream.hasInputEnded:
+		c.refuseConnection(newProtocolError(http.StatusBadRequest, "%v", io.ErrUnexpectedEOF))
+	default:
+		return false
+	}
+	return true
+}
+
+// startRequest parses the request, and starts its handler. With a refusal, that is the response.
+func (c *httpConnection) startRequest(refusal error) {
+	s := &c.stream
+	s.mutex.Lock()
+	head := string(s.input[:c.exchange.headSize])
+	s.discardInput(len(head))
+	s.readDeadline, s.writeDeadline = c.loop.GetTime()+TransferTimeout, c.loop.GetTime()+responseTimeout
+	s.mutex.Unlock()
+	if err := c.prepareExchange(head, refusal); err != nil {
+		c.refuseConnection(err)
+	} else {
+		c.startHandler()
+	}
+}
+
+// refuseConnection sends err as the last response.
+func (c *httpConnection) refuseConnection(err error) {
+	request := http.Request{ProtoMajor: 1, ProtoMinor: 1, Close: true, Body: http.NoBody}
+	c.exchange = exchange{parsed: &parsedRequest{request: request}, refusal: err, hasUnreadInput: true}
+	c.stream.applyChange(func() { c.stream.writeDeadline = c.loop.GetTime() + lingerTimeout })
+	c.startHandler()
+}
+
+func (c *httpConnection) startHandler() {
+	c.state, c.dueTime = stateServing, eventloop.NoDeadline
+	isNonBlocking := c.server.isNonBlocking
+	if c.exchange.refusal != nil || isNonBlocking != nil && isNonBlocking(&c.exchange.parsed.request) {
+		running := c.loop.takeCoroutine()
+		running.connection, c.stream.coroutine = c, running
+		c.resumeCoroutine(running)
 		return
 	}
-	if c.hasUnreadInput || c.reader.Buffered() > 0 {
-		// Each of these fails only if the connection has ended already.
-		_ = c.stream.(interface{ CloseWrite() error }).CloseWrite()
-		_ = c.socket.SetReadDeadline(time.Now().Add(lingerTimeout))
-		_, _ = io.Copy(io.Discard, c.socket)
+	go func() {
+		defer c.postFinish()
+		c.serveRequest()
+	}()
+}
+
+// postFinish follows a handler that has ended outside the loop.
+func (c *httpConnection) postFinish() {
+	isPosted := c.loop.Post(func() {
+		c.finishRequest()
+		c.advance()
+	})
+	if !isPosted {
+		c.socket.releaseResources()
+		c.server.connectionCount.Add(-1)
 	}
-	_ = c.stream.Close()
+}
+
+func (c *httpConnection) finishRequest() {
+	finished := &c.exchange
+	if finished.isHijacked {
+		c.state = stateHijacked
+		c.server.connectionCount.Add(-1) // The server does not wait for it.
+		return
+	}
+	c.returnChunkInput()
+	if c.server.reusesRequests && finished.isPersistent {
+		finished.parsed.releaseRequest()
+	}
+	finished.parsed, c.arrivalTime, c.state = nil, 0, stateIdle
+	if c.setDueTime(c.loop.GetTime() + idleTimeout); !finished.isPersistent {
+		c.state = stateClosing
+	} else if c.conn.IsWriteBlocked() {
+		c.setDueTime(c.stream.getWriteDeadline())
+	}
+}
+
+// returnChunkInput makes the input that the reader of a chunked body has buffered unread again.
+func (c *httpConnection) returnChunkInput() {
+	if reader := c.exchange.parsed.chunkReader; reader != nil && (c.exchange.isPersistent || c.exchange.isHijacked) {
+		buffered, _ := reader.Peek(reader.Buffered()) // It reads nothing.
+		c.stream.applyChange(func() { c.stream.input = slices.Concat(buffered, c.stream.input) })
+	}
+}
+
+func (s *loopStream) getWriteDeadline() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return min(s.writeDeadline, s.owner.loop.GetTime()+responseTimeout)
+}
+
+// closeAfterOutput closes the connection once the socket has accepted all output.
+func (c *httpConnection) closeAfterOutput() {
+	c.state = stateClosing
+	hasUnreadInput := c.exchange.hasUnreadInput || len(c.stream.peekInput()) > 0
+	switch c.conn.Flush(); {
+	case c.conn.IsWriteBlocked():
+		c.setDueTime(min(c.dueTime, c.stream.getWriteDeadline()))
+	case hasUnreadInput && !c.stream.hasInputEnded && c.conn.IsOpen():
+		c.state = stateLingering
+		c.conn.CloseOutput()
+		c.conn.ResumeReading()
+		c.setDueTime(c.loop.GetTime() + lingerTimeout)
+	default:
+		c.conn.Close()
+	}
+}
+
+// interruptIfIdle ends the connection unless a request has begun.
+func (c *httpConnection) interruptIfIdle() {
+	switch c.loop.isStopping = true; {
+	case c.state != stateIdle:
+	case c.server.listener.isDraining.Load() && c.conn.IsOpen():
+		// A request in transit gets this response. Without one, its caller could not know that nothing was applied.
+		c.refuseConnection(errStopping)
+	default:
+		c.closeAfterOutput()
+	}
+	c.advance()
+}
+
+func (c *httpConnection) releaseConnection() {
+	c.withdrawRequest()
+	c.timer.Cancel()
+	delete(c.loop.connections, c)
+	c.loop.connectionCount.Add(-1)
+	if c.socket.releaseResources(); !c.exchange.isHijacked {
+		c.server.connectionCount.Add(-1)
+	}
+	c.state = stateReleased
+}
+
+func (c *httpConnection) setDueTime(dueTime time.Duration) {
+	if c.dueTime = dueTime; dueTime != eventloop.NoDeadline && (c.timer == nil || dueTime < c.timerTime) {
+		c.timer.Cancel()
+		c.timerTime, c.timer = dueTime, c.loop.ScheduleAfter(dueTime-eventloop.ReadClock(), c.handleDueTime)
+	}
+}
+
+func (c *httpConnection) handleDueTime() {
+	switch c.timer = nil; {
+	case c.loop.GetTime() < c.dueTime:
+		c.setDueTime(c.dueTime)
+	case c.state == stateServing || c.state == stateAwaitingTurn:
+		c.advance()
+	default:
+		c.conn.Close()
+	}
 }

@@ -1,95 +1,127 @@
 package httpserver
 
 import (
-	"sync"
-	"sync/atomic"
+	"cmp"
+	"context"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/gateway"
+	"github.com/palomar-seats/packlog/internal/network/eventloop"
+	"github.com/palomar-seats/packlog/internal/node/httpjson"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 )
-
-// usualReplyTimeout covers nearly all commits. For that time, and at most twice as long, a request waits for nothing
-// else, because that takes a timer for its context and the locks of channels that all connections share.
-const usualReplyTimeout = 50 * time.Millisecond
 
 type completion struct {
 	reply multibatch.Reply
 	err   error
-	// isOverdue marks a notice of replyWatchdog, which is no completion.
-	isOverdue bool
 }
 
-// replyWaiter receives the reply of one batch at a time.
+// replyWaiter receives the reply of one batch at a time, for a coroutine. It belongs to the loop of that.
 type replyWaiter struct {
 	completions chan completion
 	complete    func(multibatch.Reply, error)
-	// waitNumber increases at the end of each usual wait, by its reply or by replyWatchdog.
-	waitNumber atomic.Uint64
+	// connection is nil unless the coroutine waits on the loop.
+	connection *httpConnection
+	isComplete bool
 }
 
-var replyWaiters = sync.Pool{New: func() any { return newReplyWaiter() }}
-
-func newReplyWaiter() *replyWaiter {
-	waiter := &replyWaiter{completions: make(chan completion, 2)}
+func newReplyWaiter(loop *httpLoop) *replyWaiter {
+	waiter := &replyWaiter{completions: make(chan completion, 1)}
+	resumeHandler := func() {
+		if waiter.isComplete = true; waiter.connection != nil {
+			waiter.connection.advance()
+		}
+	}
 	waiter.complete = func(reply multibatch.Reply, err error) {
-		waiter.completions <- completion{reply: reply, err: err}
+		waiter.completions <- completion{reply, err}
+		loop.Post(resumeHandler)
 	}
 	return waiter
 }
 
-// acquireReplyWaiter uses replyWaiters only for a request with a connection, since no other returns its waiter. A
-// channel from outside a synctest bubble would stop that bubble's clock.
-func acquireReplyWaiter(connection *budgetConnection) *replyWaiter {
-	if connection == nil {
-		return newReplyWaiter()
+// awaitOnLoop submits a batch, and reports whether its completion has arrived. It gives up at endTime, and when the
+// server stops.
+func (c *httpConnection) awaitOnLoop(
+	submission pendingSubmission, endTime time.Duration,
+) (completions <-chan completion, isComplete bool) {
+	running, loop := c.stream.coroutine, c.loop
+	waiter := running.waiter
+	if waiter == nil {
+		waiter = newReplyWaiter(loop)
 	}
-	return replyWaiters.Get().(*replyWaiter)
-}
-
-// awaitUsualReply returns w to replyWaiters, unless watchdog sends a notice. The reply then follows a returned notice.
-func (w *replyWaiter) awaitUsualReply(watchdog *replyWatchdog) completion {
-	wait := usualWait{w, w.waitNumber.Load()}
-	watchdog.addWait(wait)
-	result := <-w.completions
-	if wait.tryEnd() {
-		replyWaiters.Put(w)
+	running.waiter, waiter.connection, waiter.isComplete, submission.complete = nil, c, false, waiter.complete
+	loop.submissions = append(loop.submissions, submission)
+	for !waiter.isComplete && loop.GetTime() < endTime && !loop.isStopping {
+		running.awaitEvent(endTime)
 	}
-	return result
-}
-
-type usualWait struct {
-	waiter *replyWaiter
-	number uint64
-}
-
-func (w usualWait) tryEnd() bool { return w.waiter.waitNumber.CompareAndSwap(w.number, w.number+1) }
-
-// replyWatchdog ends the usual waits of all requests with one timer.
-type replyWatchdog struct {
-	mutex sync.Mutex
-	// recent began after the last call of endOverdueWaits, and earlier before it. A timer runs unless both are empty.
-	recent, earlier []usualWait
-}
-
-func (d *replyWatchdog) addWait(wait usualWait) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if len(d.recent)+len(d.earlier) == 0 {
-		time.AfterFunc(usualReplyTimeout, d.endOverdueWaits)
+	if waiter.connection = nil; waiter.isComplete {
+		running.waiter = waiter
 	}
-	d.recent = append(d.recent, wait)
+	return waiter.completions, waiter.isComplete
 }
 
-func (d *replyWatchdog) endOverdueWaits() {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	for _, wait := range d.earlier {
-		if wait.tryEnd() {
-			wait.waiter.completions <- completion{isOverdue: true}
+// awaitReply submits batch. refusalTime is that of the exchange, or 0 to wait regardless of the caller's timeout.
+func awaitReply(
+	ctx context.Context, request *requestContext, submission pendingSubmission, refusalTime time.Duration,
+) (multibatch.Reply, error) {
+	refusalTime = cmp.Or(refusalTime, eventloop.NoDeadline)
+	var completions <-chan completion
+	if request != nil && request.isOnLoop.Load() {
+		deadline, _ := ctx.Deadline()
+		var isComplete bool
+		completions, isComplete = request.connection.awaitOnLoop(submission, min(refusalTime, convertDeadline(deadline)))
+		if isComplete {
+			result := <-completions
+			return result.reply, result.err
+		}
+		if request.connection.loop.GetTime() >= refusalTime && len(completions) == 0 {
+			return multibatch.Reply{}, httpjson.ErrCallerTimeout
+		}
+		request.LeaveLoop()
+	} else {
+		channel := make(chan completion, 1)
+		completions = channel
+		submission.backend.Submit(submission.sender, submission.batch,
+			func(reply multibatch.Reply, err error) { channel <- completion{reply, err} })
+	}
+	result := blockUntilCompletion(ctx, completions, refusalTime)
+	return result.reply, result.err
+}
+
+func blockUntilCompletion(ctx context.Context, completions <-chan completion, refusalTime time.Duration) completion {
+	if len(completions) > 0 {
+		return <-completions
+	}
+	var stopping, aborted <-chan struct{}
+	var timedOut, refused <-chan time.Time
+	if connection := getConnection(ctx); connection != nil {
+		stopping, aborted = connection.listenerCtx.Done(), connection.aborted
+	}
+	if refusalTime != eventloop.NoDeadline {
+		refused = time.After(refusalTime - eventloop.ReadClock())
+	}
+	for {
+		select {
+		case result := <-completions:
+			return result
+		case <-ctx.Done():
+			return completion{err: ctx.Err()}
+		case <-refused:
+			return completion{err: httpjson.ErrCallerTimeout}
+		case <-stopping:
+			stopping, timedOut = nil, time.After(drainCommitTimeout)
+		case <-timedOut:
+			return completion{err: errStopping}
+		case <-aborted:
+			return completion{err: errStopping}
 		}
 	}
-	clear(d.earlier)
-	if d.recent, d.earlier = d.earlier[:0], d.recent; len(d.earlier) > 0 {
-		time.AfterFunc(usualReplyTimeout, d.endOverdueWaits)
-	}
+}
+
+// pendingSubmission has the arguments of Backend.Submit.
+type pendingSubmission struct {
+	backend  Backend
+	sender   gateway.Sender
+	batch    multibatch.Batch
+	complete func(multibatch.Reply, error)
 }

@@ -14,16 +14,16 @@ import (
 // CheckRequestAge refuses a write whose timeout passed, or may have passed, before the node read it. A request waits
 // in the socket for as long as the process is paused, and no deadline covers that.
 func CheckRequestAge(ctx context.Context, timeout time.Duration) error {
-	connection := getConnection(ctx)
-	if connection == nil {
+	request := getRequestContext(ctx)
+	if request == nil {
 		return nil
 	}
-	if age := connection.getInputAge(timeout); age > timeout {
+	if age := request.getInputAge(timeout); age > timeout {
 		return httpjson.NewError(http.StatusGatewayTimeout, "timeout",
 			"the request arrived %v ago, which exceeds the timeout of %v", age, timeout)
 	}
 	// A recent last byte proves nothing: it may follow the request, or have waited in the sender's buffer.
-	if connection.precedesPause() {
+	if request.connection.socket.precedesPause() {
 		return httpjson.NewError(http.StatusServiceUnavailable, "unavailable",
 			"the node was paused for more than %v while the connection was open; repeat the request", maxPauseDuration)
 	}
@@ -31,11 +31,11 @@ func CheckRequestAge(ctx context.Context, timeout time.Duration) error {
 }
 
 // getInputAge returns the time since the last input, or an upper bound of it that is at most timeout.
-func (c *budgetConnection) getInputAge(timeout time.Duration) time.Duration {
-	now := getBootTime()
+func (r *requestContext) getInputAge(timeout time.Duration) time.Duration {
+	c, now := r.connection.socket, getBootTime()
 	age := now - time.Duration(c.inputTime.Load())
 	if age > timeout {
-		age = time.Duration(readTCPInfo(c.Conn).Last_data_recv) * time.Millisecond
+		age = time.Duration(r.readTCPInfo().Last_data_recv) * time.Millisecond
 		c.inputTime.Store(int64(now - age))
 	}
 	return age

@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"io"
-	"net"
 	"net/http"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/palomar-seats/packlog/internal/node/httpjson"
 )
 
 // maxDiscardedBodySize is the unread part of a body up to which its connection stays open.
@@ -22,17 +22,22 @@ type requestContext struct {
 	// bearer is set before the application's handler runs.
 	bearer    *bearer
 	requestID string
-	isWrite   bool
+	// refusalTime is that of the exchange.
+	refusalTime time.Duration
+	isWrite     bool
 	// hasReply says that a batch of the request has been answered.
 	hasReply atomic.Bool
-	// requiredSocket is nil without RequireConnectedCaller.
-	requiredSocket *net.TCPConn
+	// isDroppable is true from EnableDropping until the reply to a write.
+	isDroppable, isOver atomic.Bool
+	// isOnLoop is true while the handler runs as a coroutine. No other goroutine has the context then.
+	isOnLoop atomic.Bool
+	// requiresCaller is set by RequireConnectedCaller.
+	requiresCaller bool
 
-	mutex              sync.Mutex
-	observed           context.Context // It is nil until the first call of Done or Err.
-	cancel             context.CancelFunc
-	isBodyRead, isOver bool
-	watcherDone        chan struct{} // It is nil unless a goroutine of watchInput was started.
+	mutex                 sync.Mutex
+	observed              context.Context // It is nil until the first call of Done or Err.
+	cancel                context.CancelFunc
+	isBodyRead, isWatched bool
 }
 
 // Deadline implements context.Context.
@@ -44,8 +49,6 @@ func (r *requestContext) Done() <-chan struct{} { return r.observeContext().Done
 // Err implements context.Context.
 func (r *requestContext) Err() error { return r.observeContext().Err() }
 
-type requestKey struct{}
-
 // Value implements context.Context.
 func (r *requestContext) Value(key any) any {
 	switch key.(type) {
@@ -53,7 +56,7 @@ func (r *requestContext) Value(key any) any {
 		return r.connection.socket
 	case bearerKey:
 		return r.bearer
-	case requestKey:
+	case httpjson.ExchangeKey:
 		return r
 	}
 	switch key {
@@ -72,15 +75,16 @@ func (r *requestContext) AfterFunc(function func()) (stop func() bool) {
 
 // getRequestContext returns nil if no Server serves the request with ctx.
 func getRequestContext(ctx context.Context) *requestContext {
-	request, _ := ctx.Value(requestKey{}).(*requestContext)
+	request, _ := ctx.Value(httpjson.ExchangeKey{}).(*requestContext)
 	return request
 }
 
 func (r *requestContext) observeContext() context.Context {
+	r.LeaveLoop() // The observer is about to wait.
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.observed == nil {
-		if r.observed, r.cancel = context.WithCancel(r.connection.server.ctx); r.isOver {
+		if r.observed, r.cancel = context.WithCancel(r.connection.server.ctx); r.isOver.Load() {
 			r.cancel()
 		}
 		r.watchInput()
@@ -90,38 +94,33 @@ func (r *requestContext) observeContext() context.Context {
 
 // watchInput needs mutex.
 func (r *requestContext) watchInput() {
-	if r.observed == nil || !r.isBodyRead || r.isOver || r.watcherDone != nil {
+	if r.observed == nil || !r.isBodyRead || r.isOver.Load() || r.isWatched {
 		return
 	}
-	done := make(chan struct{})
-	r.watcherDone = done
-	_ = r.connection.socket.SetReadDeadline(time.Time{}) // It fails only after Close, as the read does.
+	r.isWatched = true
 	go func() {
-		defer close(done)
-		if _, err := r.connection.reader.Peek(1); err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
-			r.cancel()
+		defer r.cancel()
+		for s := &r.connection.stream; r.observed.Err() == nil; {
+			s.mutex.Lock()
+			hasEnded, changed := s.isClosed || s.hasInputEnded && len(s.input) == 0, s.watchChange()
+			s.mutex.Unlock()
+			if hasEnded {
+				return
+			}
+			select {
+			case <-changed:
+			case <-r.observed.Done():
+			}
 		}
 	}()
 }
 
-// releaseInput returns once no goroutine of r reads the connection.
-func (r *requestContext) releaseInput() {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.isBodyRead = false; r.watcherDone != nil {
-		_ = r.connection.socket.SetReadDeadline(expiredDeadline)
-		<-r.watcherDone
-		r.watcherDone = nil
-	}
-}
-
 func (r *requestContext) endRequest() {
 	r.mutex.Lock()
-	if r.isOver = true; r.cancel != nil {
+	defer r.mutex.Unlock()
+	if r.isOver.Store(true); r.cancel != nil {
 		r.cancel()
 	}
-	r.mutex.Unlock()
-	r.releaseInput()
 }
 
 // requestBody is the body of a request. Its mutex keeps a goroutine that outlives the handler from reading the next
@@ -148,7 +147,7 @@ func (b *requestBody) Read(buffer []byte) (int, error) {
 	}
 	ctx := &b.writer.ctx
 	if b.expectsContinue && !b.writer.hasSentHead.Load() {
-		_, _ = io.WriteString(ctx.connection.stream, "HTTP/1.1 100 Continue\r\n\r\n") // The read fails too.
+		_, _ = io.WriteString(&ctx.connection.stream, "HTTP/1.1 100 Continue\r\n\r\n") // The read fails too.
 	}
 	size, err := b.source.Read(buffer)
 	b.unreadSize -= int64(size)

@@ -13,7 +13,7 @@ import (
 
 // sizedBody is a body with a Content-Length.
 type sizedBody struct {
-	reader     *bufio.Reader
+	reader     io.Reader
 	unreadSize int64
 }
 
@@ -66,6 +66,24 @@ func (b *chunkedBody) Read(buffer []byte) (size int, _ error) {
 		}
 	}
 	return size, b.err
+}
+
+// readUntilEmptyLine returns the lines up to and including an empty one.
+func readUntilEmptyLine(reader *bufio.Reader, maxSize int) (string, error) {
+	var text []byte
+	for lineStart := 0; len(text) <= maxSize; {
+		part, err := reader.ReadSlice('\n')
+		switch text = append(text, part...); {
+		case errors.Is(err, bufio.ErrBufferFull):
+		case err != nil:
+			return "", convertEOF(err)
+		case findHeadSize(text[lineStart:]) > 0:
+			return string(text), nil
+		default:
+			lineStart = len(text)
+		}
+	}
+	return "", fmt.Errorf("the trailer exceeds %d bytes", maxSize)
 }
 
 // readTrailer returns io.EOF if it succeeds.

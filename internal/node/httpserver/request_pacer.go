@@ -24,9 +24,18 @@ const (
 	minPacingBurstCount = 64
 	// The lowest rate holds while the turns are up to maxTimerDelay late.
 	maxTimerDelay = 40 * time.Millisecond
-	// maxPriorityTurnCount is the number of consecutive turns with priority after which another request gets one.
+	// maxPriorityTurnCount is the number of consecutive turns of a class after which a later class gets one.
 	maxPriorityTurnCount = 3
 	usageReportInterval  = 200 * time.Millisecond
+)
+
+// The classes of waiting requests, in the order of their priority.
+const (
+	classUrgent = iota
+	classLight
+	classWrite
+	classRead
+	classCount
 )
 
 // LoadObserver is the part of gateway.Uplink that shares the CPUs with the handlers. It is safe for concurrent use.
@@ -44,6 +53,7 @@ type requestPacer struct {
 	isUrgent  func(start []byte) bool
 	// runnableCount requests have their turn, but no CPU yet.
 	runnableCount atomic.Int32
+	hasBacklog    atomic.Bool
 
 	mutex                   sync.Mutex
 	rate, tokenCount        float64
@@ -56,17 +66,22 @@ type requestPacer struct {
 type pacerShare struct {
 	name string
 	// A turn takes credentials.DefaultWeight from deficit, and a round adds weight.
-	weight, deficit   int64
-	priority, normal  fifo.Queue[*pacedConnection]
-	priorityTurnCount int
+	weight, deficit int64
+	queues          [classCount]fifo.Queue[*pacedConnection]
+	// turnCounts has the consecutive turns of each class while a later one had a request.
+	turnCounts  [classCount]int
+	waiterCount int
 	// These have not been reported yet.
 	requestCount int
 	totalWait    time.Duration
 }
 
-// pacedConnection is the state of one connection. Its zero value is ready.
+// pacedConnection is the state of one connection.
 type pacedConnection struct {
-	turns chan struct{}
+	// grantTurn must not block. The request decrements requestPacer.runnableCount when it starts.
+	grantTurn func()
+	// isWithdrawn makes a waiting request take no turn.
+	isWithdrawn atomic.Bool
 	// startTime and turnTime bound its last wait.
 	startTime, turnTime time.Time
 }
@@ -82,14 +97,14 @@ func newRequestPacer(coreCount int, observer LoadObserver, isUrgent func(start [
 	}
 }
 
-// awaitTurn precedes a request that begins with the bytes start.
-func (p *requestPacer) awaitTurn(connection *pacedConnection, principal *credentials.Principal, start []byte) {
-	if p != nil && p.enqueueRequest(connection, principal, start) {
-		<-connection.turns
-		p.runnableCount.Add(-1)
+// reportBacklog lowers the rate, so that requests wait where they have priorities, and not in the sockets.
+func (p *requestPacer) reportBacklog() {
+	if p != nil {
+		p.hasBacklog.Store(true)
 	}
 }
 
+// enqueueRequest precedes a request that begins with the bytes start. If that must wait, connection.grantTurn follows.
 func (p *requestPacer) enqueueRequest(
 	connection *pacedConnection, principal *credentials.Principal, start []byte,
 ) (mustWait bool) {
@@ -108,17 +123,20 @@ func (p *requestPacer) enqueueRequest(
 	if !share.hasWaiter() {
 		p.waitingShares.Push(share)
 	}
-	if connection.turns == nil {
-		connection.turns = make(chan struct{}, 1)
-	}
 	// A connection that sends without pauses returns sooner than it has waited.
 	isLight := now.Sub(connection.turnTime) >= 2*connection.turnTime.Sub(connection.startTime)
 	share.weight, connection.startTime = int64(principal.GetPolicy().GetWeight()), now
-	if isLight || p.isUrgent != nil && p.isUrgent(start) {
-		share.priority.Push(connection)
-	} else {
-		share.normal.Push(connection)
+	class := classWrite
+	switch {
+	case !isRead(start) && p.isUrgent != nil && p.isUrgent(start):
+		class = classUrgent
+	case isLight:
+		class = classLight
+	case isRead(start):
+		class = classRead
 	}
+	share.queues[class].Push(connection)
+	share.waiterCount++
 	return true
 }
 
@@ -134,15 +152,20 @@ func (p *requestPacer) getShare(principal *credentials.Principal) *pacerShare {
 	return share
 }
 
-func (s *pacerShare) hasWaiter() bool { return s.priority.GetLength()+s.normal.GetLength() > 0 }
+func (s *pacerShare) hasWaiter() bool { return s.waiterCount > 0 }
 
 func (s *pacerShare) popWaiter() *pacedConnection {
-	if s.normal.GetLength() == 0 || s.priority.GetLength() > 0 && s.priorityTurnCount < maxPriorityTurnCount {
-		s.priorityTurnCount++
-		return s.priority.Pop()
+	class := 0
+	for laterCount := s.waiterCount; ; class++ {
+		length := s.queues[class].GetLength()
+		if laterCount -= length; laterCount == 0 || length > 0 && s.turnCounts[class] < maxPriorityTurnCount {
+			break
+		}
+		s.turnCounts[class] = 0
 	}
-	s.priorityTurnCount = 0
-	return s.normal.Pop()
+	s.turnCounts[class]++
+	s.waiterCount--
+	return s.queues[class].Pop()
 }
 
 func (p *requestPacer) getMinRate() float64 {
@@ -153,7 +176,7 @@ func (p *requestPacer) getMinRate() float64 {
 func (p *requestPacer) refillTokens(now time.Time) {
 	if elapsed := now.Sub(p.controlTime); elapsed >= pacingInterval {
 		p.controlTime = now
-		switch isBacklogged := p.runnableCount.Load() > 0 && len(p.shares) > 1; {
+		switch isBacklogged := p.hasBacklog.Swap(false) || p.runnableCount.Load() > 0 && len(p.shares) > 1; {
 		case p.observer.TakeClientDelaySignal() || isBacklogged:
 			p.rate = max(p.rate*rateDecreaseFactor, p.getMinRate())
 		case p.isGranting:
@@ -189,14 +212,17 @@ func (p *requestPacer) grantTurns() bool {
 			continue
 		}
 		connection := share.popWaiter()
-		if share.deficit -= credentials.DefaultWeight; !share.hasWaiter() {
+		if !share.hasWaiter() {
 			p.waitingShares.Pop()
 		}
 		share.totalWait, connection.turnTime = share.totalWait+now.Sub(connection.startTime), now
 		share.requestCount++
-		p.tokenCount--
-		p.runnableCount.Add(1)
-		connection.turns <- struct{}{}
+		if !connection.isWithdrawn.Load() {
+			share.deficit -= credentials.DefaultWeight
+			p.tokenCount--
+			p.runnableCount.Add(1)
+			connection.grantTurn()
+		}
 	}
 	p.isGranting = p.waitingShares.GetLength() > 0
 	return p.isGranting
@@ -226,15 +252,4 @@ func (p *requestPacer) stopPacing() {
 		defer p.mutex.Unlock()
 		p.isStopped = true
 	}
-}
-
-// awaitTurn charges the request that has begun to the credential of the previous one. All connections without a valid
-// previous token have one share.
-func (c *httpConnection) awaitTurn() {
-	principal := &credentials.Principal{}
-	if previous := c.socket.bearer.Load(); previous != nil {
-		principal = &previous.principal
-	}
-	start, _ := c.reader.Peek(c.reader.Buffered()) // It reads nothing.
-	c.server.pacer.awaitTurn(&c.pacing, principal, start)
 }

@@ -52,9 +52,14 @@ func (m *pacerModel) startConnections(
 	group, startTime := &pacedGroup{}, time.Now().Add(500*time.Millisecond)
 	for range count {
 		m.connections.Go(func() {
-			for connection := new(pacedConnection); time.Since(startTime) < time.Second; time.Sleep(pause) {
+			turns := make(chan struct{}, 1)
+			connection := &pacedConnection{grantTurn: func() { turns <- struct{}{} }}
+			for ; time.Since(startTime) < time.Second; time.Sleep(pause) {
 				sendTime := time.Now()
-				m.pacer.awaitTurn(connection, &principal, []byte(request))
+				if m.pacer.enqueueRequest(connection, &principal, []byte(request)) {
+					<-turns
+					m.pacer.runnableCount.Add(-1)
+				}
 				if elapsed := time.Since(startTime); elapsed > 0 && elapsed < time.Second {
 					group.mutex.Lock()
 					group.requestCount, group.maxWait = group.requestCount+1, max(group.maxWait, time.Since(sendTime))

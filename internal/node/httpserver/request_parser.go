@@ -28,17 +28,34 @@ type parsedRequest struct {
 	header       http.Header
 	headerValues [usualHeaderCount]string
 	sizedBody    sizedBody
+	// chunkReader is nil unless the body is chunked. It may have buffered a part of the next request.
+	chunkReader *bufio.Reader
 }
 
 var parsedRequests = sync.Pool{New: func() any {
 	return &parsedRequest{header: make(http.Header, usualHeaderCount)}
 }}
 
+// findHeadSize returns the size of the lines up to and including the first empty one, or 0 if input has none.
+func findHeadSize(input []byte) int {
+	for size := 0; ; {
+		lineSize := bytes.IndexByte(input[size:], '\n') + 1
+		if lineSize == 0 {
+			return 0
+		}
+		if lineSize == 1 || lineSize == 2 && input[size] == '\r' {
+			return size + lineSize
+		}
+		size += lineSize
+	}
+}
+
 // parseRequest is http.ReadRequest with fewer allocations (journal/4111-http-allocations.md). It also
-// validates the names of headers, and refuses folded ones (RFC 9112, section 5.2).
-func parseRequest(reader *bufio.Reader) (*parsedRequest, error) {
+// validates the names of headers, and refuses folded ones (RFC 9112, section 5.2). head ends as findHeadSize says.
+// Only the request's body reads from input.
+func parseRequest(head string, input io.Reader) (*parsedRequest, error) {
 	parsed := parsedRequests.Get().(*parsedRequest)
-	return parsed, parsed.readRequest(reader)
+	return parsed, parsed.parseHead(head, input)
 }
 
 // releaseRequest lets parseRequest reuse p. Nothing may point to it any more.
@@ -50,11 +67,7 @@ func (p *parsedRequest) releaseRequest() {
 	}
 }
 
-func (p *parsedRequest) readRequest(reader *bufio.Reader) error {
-	head, err := readUntilEmptyLine(reader, maxHeaderSize+readBufferSize)
-	if err != nil {
-		return err
-	}
+func (p *parsedRequest) parseHead(head string, input io.Reader) error {
 	line, fields := cutLine(head)
 	if err := p.parseRequestLine(line); err != nil {
 		return err
@@ -82,36 +95,7 @@ func (p *parsedRequest) readRequest(reader *bufio.Reader) error {
 	options := request.Header["Connection"]
 	request.Close = httpguts.HeaderValuesContainsToken(options, "close") ||
 		!request.ProtoAtLeast(1, 1) && !httpguts.HeaderValuesContainsToken(options, "keep-alive")
-	return p.setBody(reader)
-}
-
-// readUntilEmptyLine returns the lines up to and including an empty one.
-func readUntilEmptyLine(reader *bufio.Reader, maxSize int) (string, error) {
-	var text []byte
-	for size := 0; len(text) <= maxSize; {
-		buffered, _ := reader.Peek(reader.Buffered())
-		lineSize := bytes.IndexByte(buffered[size:], '\n') + 1
-		isLineStart := size > 0 || len(text) == 0 || text[len(text)-1] == '\n'
-		switch {
-		case isLineStart && (lineSize == 1 || lineSize == 2 && buffered[size] == '\r'):
-			_, err := reader.Discard(size + lineSize)
-			return string(text) + string(buffered[:size+lineSize]), err
-		case lineSize > 0:
-			size += lineSize
-		case len(buffered) == reader.Size():
-			if size == 0 {
-				size = len(buffered)
-			}
-			text = append(text, buffered[:size]...)
-			_, _ = reader.Discard(size) // It is buffered.
-			size = 0
-		default:
-			if _, err := reader.Peek(len(buffered) + 1); err != nil {
-				return "", convertEOF(err)
-			}
-		}
-	}
-	return "", fmt.Errorf("the headers exceed %d bytes", maxSize)
+	return p.setBody(input)
 }
 
 func convertEOF(err error) error {
@@ -165,7 +149,7 @@ func isPlainPath(path string) bool {
 func isQuerySpecial(character rune) bool { return character <= ' ' || character > '~' }
 
 // setBody follows RFC 9112, section 6.3.
-func (p *parsedRequest) setBody(reader *bufio.Reader) error {
+func (p *parsedRequest) setBody(input io.Reader) error {
 	request := &p.request
 	request.Body = http.NoBody
 	if values := request.Header["Content-Length"]; values != nil {
@@ -174,7 +158,7 @@ func (p *parsedRequest) setBody(reader *bufio.Reader) error {
 			return fmt.Errorf("Content-Length is %.40q, expected one number", values)
 		}
 		if request.Header["Content-Length"], request.ContentLength = values[:1], int64(size); size > 0 {
-			p.sizedBody, request.Body = sizedBody{reader, int64(size)}, &p.sizedBody
+			p.sizedBody, request.Body = sizedBody{input, int64(size)}, &p.sizedBody
 		}
 	}
 	encodings := request.Header["Transfer-Encoding"]
@@ -189,5 +173,6 @@ func (p *parsedRequest) setBody(reader *bufio.Reader) error {
 	if len(encodings) > 1 || len(encodings[0]) != len("chunked") || !strings.EqualFold(encodings[0], "chunked") {
 		return fmt.Errorf("Transfer-Encoding is %.40q, expected chunked", encodings)
 	}
-	return setChunkedBody(request, reader)
+	p.chunkReader = bufio.NewReaderSize(input, readBufferSize)
+	return setChunkedBody(request, p.chunkReader)
 }

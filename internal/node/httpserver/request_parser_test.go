@@ -53,6 +53,12 @@ func describeParse(parse func(*bufio.Reader) (*http.Request, error), reader *buf
 		r.Trailer, body, rest, r.URL.User.String()}, address, []any{r.ProtoMinor, r.Close, r.ContentLength})
 }
 
+// readRequest parses as a connection does. reader has text.
+func readRequest(reader *bufio.Reader, text string) (*parsedRequest, error) {
+	headSize, _ := reader.Discard(findHeadSize([]byte(text)))
+	return parseRequest(text[:headSize], reader)
+}
+
 // obsoleteFormPattern matches a folded line, and a bare LF in a chunked request.
 var obsoleteFormPattern = regexp.MustCompile(`\n[ \t]|(?is:chunked.*\n0.*[^\r]\n)`)
 
@@ -79,7 +85,7 @@ func compareParsers(t *testing.T, text string) {
 	for _, reader := range readers {
 		var parsed *parsedRequest
 		actual := describeParse(func(reader *bufio.Reader) (_ *http.Request, err error) {
-			parsed, err = parseRequest(reader)
+			parsed, err = readRequest(reader, text)
 			return &parsed.request, err
 		}, reader)
 		parsed.releaseRequest() // Nothing of it may appear in the next request.
@@ -114,7 +120,7 @@ func BenchmarkParseRequest(b *testing.B) {
 	for name, parse := range map[string]func(*bufio.Reader) (*http.Request, error){
 		"net_http": http.ReadRequest,
 		"own": func(reader *bufio.Reader) (*http.Request, error) {
-			parsed, err := parseRequest(reader)
+			parsed, err := readRequest(reader, text)
 			parsed.releaseRequest()
 			return nil, err
 		},

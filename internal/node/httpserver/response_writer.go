@@ -22,7 +22,6 @@ const (
 	maxBufferedBodySize = 32 << 10
 	// A body of minDirectBodySize or more, with a Content-Length and in one Write, bypasses responseBuffers.body.
 	minDirectBodySize = 4 << 10
-	maxTLSRecordSize  = 16 << 10
 	// requestIDHeader is copied from each request to its response.
 	requestIDHeader = "X-Request-Id"
 )
@@ -62,6 +61,7 @@ func newResponseWriter(connection *httpConnection, request *http.Request) *respo
 		isHTTP10: request.ProtoMinor == 0, isHeadRequest: request.Method == http.MethodHead, isLast: request.Close,
 	}
 	w.ctx.connection, w.ctx.isWrite, w.requestHeader = connection, request.Method == http.MethodPost, request.Header
+	w.ctx.refusalTime = connection.exchange.refusalTime
 	if values := request.Header[requestIDHeader]; values != nil {
 		w.header[requestIDHeader], w.ctx.requestID = values[:1:1], values[0]
 	}
@@ -204,20 +204,10 @@ func (w *responseWriter) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// sendWholeBody copies only the part of body that shares a TLS record with the head.
+// sendWholeBody does not copy body. The loop sends it together with the head.
 func (w *responseWriter) sendWholeBody(body []byte) (int, error) {
-	if !w.hasSentHead.Swap(true) {
-		w.completeHead(false)
-	}
-	size := min(len(body), max(maxTLSRecordSize-len(w.output), 0))
-	w.output = append(w.output, body[:size]...)
-	if socket, isDirect := w.ctx.connection.socket.transport.(*directSocket); isDirect && size < len(body) {
-		socket.setCorked(true) // Each segment would wake the caller.
-		w.Flush()
-		socket.setCorked(false)
-	}
-	if w.FlushError() == nil && size < len(body) {
-		_, w.err = w.ctx.connection.stream.Write(body[size:])
+	if w.FlushError() == nil {
+		_, w.err = w.ctx.connection.stream.Write(body)
 	}
 	if w.err != nil {
 		return 0, w.err
@@ -288,7 +278,7 @@ func (w *responseWriter) sendOutput(isComplete bool) {
 // finishResponse follows the handler. It reports whether the connection can carry another request.
 func (w *responseWriter) finishResponse() bool {
 	if w.WriteHeader(http.StatusOK); !w.requestBody.discardRest(!w.isLast) {
-		w.isLast, w.ctx.connection.hasUnreadInput = true, true
+		w.isLast, w.ctx.connection.exchange.hasUnreadInput = true, true
 	}
 	if w.sendOutput(true); w.err != nil {
 		return false
@@ -330,9 +320,9 @@ func (w *responseWriter) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 		return nil, nil, w.err
 	}
 	c := w.ctx.connection
-	w.ctx.releaseInput()
-	c.isHijacked, w.err = true, http.ErrHijacked
-	_ = c.socket.SetReadDeadline(time.Time{}) // These fail only after Close.
-	_ = c.socket.SetWriteDeadline(time.Time{})
-	return c.stream, bufio.NewReadWriter(c.reader, bufio.NewWriter(c.stream)), nil
+	w.ctx.LeaveLoop()
+	c.exchange.isHijacked, w.err = true, http.ErrHijacked
+	c.returnChunkInput()
+	stream := hijackedStream{&c.stream}
+	return stream, bufio.NewReadWriter(bufio.NewReader(stream), bufio.NewWriter(stream)), stream.SetDeadline(time.Time{})
 }

@@ -3,7 +3,6 @@ package httpserver
 import (
 	"context"
 	"crypto/subtle"
-	"net"
 	"net/http"
 	"time"
 
@@ -84,6 +83,12 @@ func (c *budgetConnection) bindBearer(node *credentials.Node, token string) (*be
 	return current, nil
 }
 
+// hasValidBearer is bindBearer for a request that reaches no handler.
+func (c *budgetConnection) hasValidBearer(node *credentials.Node, request *http.Request) bool {
+	current, err := c.bindBearer(node, GetBearerToken(request))
+	return current != nil && err == nil
+}
+
 func (c *budgetConnection) unbindBearer() {
 	if previous := c.bearer.Swap(nil); previous != nil {
 		previous.lease.Release()
@@ -115,27 +120,24 @@ func (c *budgetConnection) shouldEnd() bool {
 
 // closeRevokedConnections runs until the listener is closed. It checks the connections one interval after it has seen
 // new credentials, so that an active caller gets status 401 first.
-func (l *budgetListener) closeRevokedConnections(node *credentials.Node) {
+func (s *Server) closeRevokedConnections() {
 	var generation uint64
-	var pending []*budgetConnection
+	isCheckDue := false
 	for ticks := time.Tick(revocationCheckInterval); ; {
 		select {
 		case <-ticks:
-		case <-l.ctx.Done():
+		case <-s.listener.ctx.Done():
 			return
 		}
-		for _, connection := range pending {
-			if socket, isTCP := connection.Conn.(*net.TCPConn); isTCP && connection.shouldEnd() {
+		if isCheckDue {
+			s.loops.visitConnections(func(c *httpConnection) {
 				// The end of the input cancels the request, and closes the connection after its response.
-				_ = socket.CloseRead() // It fails only if the connection is closed already.
-			}
+				if c.socket.shouldEnd() {
+					c.HandleInputEnd(c.conn)
+				}
+			})
 		}
-		pending = nil
-		if current := node.GetGeneration(); current != generation {
-			generation = current
-			for key := range l.connections.Range {
-				pending = append(pending, key.(*budgetConnection))
-			}
-		}
+		current := s.credentials.GetGeneration()
+		isCheckDue, generation = current != generation, current
 	}
 }

@@ -3,14 +3,14 @@ package httpserver
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"log/slog"
 	"net"
 	"net/http"
-	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/network/eventloop"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
@@ -30,13 +30,22 @@ const (
 
 // NonRetainingHandler marks a handler that uses a request, its URL and its header only until it returns. A handler
 // that wraps it, such as http.TimeoutHandler, has no such mark.
-type NonRetainingHandler struct{ http.Handler }
+type NonRetainingHandler struct {
+	http.Handler
+	// IsNonBlocking is that of Options.
+	IsNonBlocking func(*http.Request) bool
+}
 
 // Options configures StartServer.
 type Options struct {
 	Handler http.Handler
 	// ReusesRequests requires that Handler behaves as a NonRetainingHandler.
 	ReusesRequests bool
+	// IsNonBlocking, if not nil, selects the requests whose handler runs on an event loop, by the rules of LeaveLoop.
+	// Each other request has a goroutine.
+	IsNonBlocking func(*http.Request) bool
+	// CoalescingInterval is that of eventloop.LoopOptions.
+	CoalescingInterval time.Duration
 	// Credentials is nil in a cluster without TLS.
 	Credentials *credentials.Node
 	// ClusterID and GetHistoryID are those of Node. Without GetHistoryID, the server never has a history.
@@ -50,7 +59,7 @@ type Options struct {
 	HostName string
 	// RefusedConnectionLimit, if positive, replaces MaxRefusedConnectionCount.
 	RefusedConnectionLimit int
-	// LoadObserver, if not nil, turns on the requestPacer, for CoreCount CPUs.
+	// LoadObserver, if not nil, turns on the control of overloads. CoreCount sizes the requestPacer and the loops.
 	LoadObserver LoadObserver
 	CoreCount    int
 	// IsUrgent is packlog.Admission.IsUrgentHTTP.
@@ -59,28 +68,36 @@ type Options struct {
 
 // Server serves the API on one listener. A nil *Server serves nothing.
 type Server struct {
-	listener  *budgetListener
-	tlsConfig *tls.Config
-	handler   http.Handler
-	logger    *slog.Logger
-	pacer     *requestPacer
-	history   historyGuard
-	// getGatewayDigest is Options.GetGatewayDigest.
+	listener     *budgetListener
+	loops        loopGroup
+	adoptOptions eventloop.AdoptOptions
+	credentials  *credentials.Node
+	handler      http.Handler
+	logger       *slog.Logger
+	pacer        *requestPacer
+	history      historyGuard
+	// These are those of Options.
 	getGatewayDigest func() string
-	// reusesRequests is Options.ReusesRequests.
-	reusesRequests bool
+	isNonBlocking    func(*http.Request) bool
+	reusesRequests   bool
 	// ctx is the parent of each request's context. closeConnections cancels it.
-	ctx         context.Context
-	cancel      context.CancelFunc
-	connections sync.Map      // Its keys are the open *httpConnection values.
-	done        chan struct{} // It is closed when acceptConnections returns.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// connectionCount includes the closed connections whose handler still runs.
+	connectionCount atomic.Int64
+	done            chan struct{} // It is closed when acceptConnections returns.
 }
 
 // StartServer serves the API on listener, with TLS if options has credentials. It speaks HTTP/1.1 only,
 // so budget also bounds the concurrent requests.
 func StartServer(listener net.Listener, options Options, budget ConnectionBudget, logger *slog.Logger) *Server {
 	s := &Server{
-		listener: newBudgetListener(listener, budget), tlsConfig: options.Credentials.NewClientListenerTLSConfig(),
+		listener: newBudgetListener(listener, budget), credentials: options.Credentials,
+		loops: loopGroup{maxCount: min(options.CoreCount, maxLoopCount), coalescingInterval: options.CoalescingInterval},
+		adoptOptions: eventloop.AdoptOptions{
+			TLS: options.Credentials.NewClientListenerTLSConfig(), HandshakeTimeout: readHeaderTimeout,
+			PlaintextResponse: plaintextResponse,
+		},
 		logger: logger, done: make(chan struct{}), reusesRequests: options.ReusesRequests,
 		pacer: newRequestPacer(options.CoreCount, options.LoadObserver, options.IsUrgent),
 		history: historyGuard{
@@ -88,16 +105,16 @@ func StartServer(listener net.Listener, options Options, budget ConnectionBudget
 			replacedIDs: options.ReplacedClusterIDs, hasTLS: options.Credentials != nil,
 		},
 
-		getGatewayDigest: options.GetGatewayDigest,
+		getGatewayDigest: options.GetGatewayDigest, isNonBlocking: options.IsNonBlocking,
 	}
 	options.Handler = s.history.refuseOtherHistories(options.Handler)
 	s.listener.observer = options.LoadObserver
 	if options.RefusedConnectionLimit > 0 {
 		s.listener.refusalSlots = make(chan struct{}, options.RefusedConnectionLimit)
 	}
-	if s.tlsConfig != nil {
+	if s.credentials != nil {
 		options.Handler = recordBearers(options.Handler, options.Credentials)
-		go s.listener.closeRevokedConnections(options.Credentials)
+		go s.closeRevokedConnections()
 	} else {
 		options.Handler = authenticateEveryCaller(options.Handler)
 	}
@@ -119,12 +136,10 @@ func (s *Server) acceptConnections() {
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		connection := newHTTPConnection(s, socket.(*budgetConnection))
-		s.connections.Store(connection, nil)
-		go func() {
-			defer s.connections.Delete(connection)
-			callWithStackPadding(connection.serveRequests)
-		}()
+		if err := s.adoptSocket(socket.(*budgetConnection)); err != nil {
+			s.logger.Warn("HTTP API cannot serve a connection", "address", s.listener.Addr().String(), "error", err)
+			_ = socket.Close() // Nothing was read or written.
+		}
 	}
 }
 
@@ -143,11 +158,8 @@ func (s *Server) awaitShutdown() bool {
 	_ = s.listener.Close() // A listener has no output to lose.
 	<-s.done
 	for deadline := time.Now().Add(shutdownTimeout); ; time.Sleep(drainPollInterval) {
-		hasConnection := false
-		for key := range s.connections.Range {
-			hasConnection = true
-			key.(*httpConnection).interruptIfIdle()
-		}
+		hasConnection := s.connectionCount.Load() > 0
+		s.loops.visitConnections((*httpConnection).interruptIfIdle)
 		if !hasConnection || time.Now().After(deadline) {
 			return !hasConnection
 		}
@@ -155,8 +167,6 @@ func (s *Server) awaitShutdown() bool {
 }
 
 func (s *Server) closeConnections() {
-	for key := range s.connections.Range {
-		_ = key.(*httpConnection).socket.Close() // It fails only if the connection is closed already.
-	}
+	s.loops.stopLoops()
 	s.cancel()
 }

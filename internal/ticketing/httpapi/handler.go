@@ -9,6 +9,7 @@ import (
 	"context"
 	_ "embed"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -107,9 +108,26 @@ func (h *handler) getRoutes() []route {
 	}
 }
 
+// IsNonBlocking is httpserver.Options.IsNonBlocking. It selects the writes, and the reads of maps and counts.
+func IsNonBlocking(request *http.Request) bool {
+	path := request.URL.Path
+	if request.Method == http.MethodPost {
+		return path == "/v1/requests" || strings.HasPrefix(path, "/v1/operations/")
+	}
+	rest, isShow := strings.CutPrefix(path, "/v1/shows/")
+	_, view, _ := strings.Cut(rest, "/")
+	return isShow && (view == "seat-map" || view == "availability")
+}
+
 // NewHandler returns the handler of every route.
 func NewHandler(options Options) http.Handler {
 	options.RequestTimeout = cmp.Or(options.RequestTimeout, httpserver.DefaultRequestTimeout)
+	if readState := options.ReadState; readState != nil {
+		options.ReadState = func(ctx context.Context, query stateread.Query) (stateread.Answer, error) {
+			httpserver.LeaveLoop(ctx)
+			return readState(ctx, query)
+		}
+	}
 	h := &handler{options: options, service: jsonapi.NewService(querySubmitter{options.Backend})}
 	if options.ReadState != nil {
 		h.service.SetStateReader(options.ReadState.ReadLookups)

@@ -28,7 +28,7 @@ func NewNodeHandler(node packlog.Node) http.Handler {
 		})
 	}
 	parts := node.(*httpserver.Node)
-	return httpserver.NonRetainingHandler{Handler: NewHandler(Options{
+	return httpserver.NonRetainingHandler{IsNonBlocking: IsNonBlocking, Handler: NewHandler(Options{
 		Backend: parts.Backend, Credentials: parts.Credentials, ClusterID: parts.ClusterID,
 		ReadState: stateread.NewRemoteSource(node.QueryState), Subscribe: subscribe, FetchHistory: fetchHistory,
 		KeyWindow: parts.KeyWindow, GetHistoryID: node.GetHistoryID,

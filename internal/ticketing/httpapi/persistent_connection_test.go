@@ -39,7 +39,7 @@ func dialRawConnection(t *testing.T) *rawConnection {
 	c := &rawConnection{t: t, token: credential.Token, budget: fixedBudget{semaphore.NewWeighted(1)}}
 	var replica fakeReplica
 	handler := NewHandler(Options{Backend: fakecluster.New(t), Credentials: node, ReadState: replica.readState})
-	options := httpserver.Options{Handler: handler, Credentials: node}
+	options := httpserver.Options{Handler: handler, Credentials: node, IsNonBlocking: IsNonBlocking}
 	c.server = httpserver.StartServer(listener, options, c.budget, slog.New(slog.DiscardHandler))
 	t.Cleanup(c.server.Close)
 	dialer := tls.Dialer{Config: credential.NewTLSConfig()}

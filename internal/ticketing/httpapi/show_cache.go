@@ -91,6 +91,7 @@ func (c *showCache[T]) getValueFor(ctx context.Context, principal credentials.Pr
 	if turns == nil {
 		return c.waitForValue(ctx, show)
 	}
+	httpserver.LeaveLoop(ctx)
 	if c.firstValueTimeout > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, c.firstValueTimeout)
@@ -123,6 +124,7 @@ func (c *showCache[T]) waitForValue(ctx context.Context, show uint32) (*T, error
 		if loaded == nil {
 			return value, err
 		}
+		httpserver.LeaveLoop(ctx)
 		select {
 		case <-loaded:
 		case <-ctx.Done():

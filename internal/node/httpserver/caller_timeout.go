@@ -1,0 +1,89 @@
+package httpserver
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/gateway"
+	"github.com/palomar-seats/packlog/internal/network/eventloop"
+	"github.com/palomar-seats/packlog/internal/node/httpjson"
+	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
+)
+
+const (
+	// timeoutHeader has the milliseconds for which the caller still waits for the response.
+	timeoutHeader = "Packlog-Timeout-Ms"
+	// A refusal precedes the end of that timeout by one in timeoutMarginDivisor of it, but at most maxTimeoutMargin.
+	timeoutMarginDivisor = 8
+	maxTimeoutMargin     = 100 * time.Millisecond
+	// maxCallerTimeout exceeds the duration of every request.
+	maxCallerTimeout = 24 * time.Hour
+
+	// maxHalfClosedWait is the wait after which a request is dropped if its caller has ended its output. No server
+	// can tell a close from a half-close, but a caller that half-closes does so at once.
+	maxHalfClosedWait = 200 * time.Millisecond
+)
+
+var (
+	errTimeoutTooShort = httpjson.NewError(http.StatusServiceUnavailable, "overloaded",
+		"the node could not start the request within the caller's timeout")
+	errAbandoned = httpjson.NewError(http.StatusServiceUnavailable, "overloaded",
+		"the caller has closed the connection while the request was waiting")
+	errCallerClosed = fmt.Errorf("%w: the caller has closed the connection", gateway.ErrNotAccepted)
+)
+
+// computeRefusalDelay returns the time after its arrival at which a request with the timeoutHeader text is refused.
+func computeRefusalDelay(text string) (delay time.Duration, isValid bool) {
+	milliseconds, _ := strconv.ParseUint(text, 10, 64) // It is the largest value after an overflow.
+	timeout := time.Duration(min(milliseconds, uint64(maxCallerTimeout.Milliseconds()))) * time.Millisecond
+	return timeout - min(timeout/timeoutMarginDivisor, maxTimeoutMargin), timeout > 0
+}
+
+// applyCallerTimeout returns the refusal of a request whose timeout is malformed or nearly over.
+func (c *httpConnection) applyCallerTimeout(values []string) error {
+	delay, isValid := computeRefusalDelay(values[0])
+	if !isValid || len(values) > 1 {
+		return httpjson.NewInputError("%s is %.40q, expected one positive integer", timeoutHeader, values)
+	}
+	if c.exchange.refusalTime = c.arrivalTime + delay; c.exchange.refusalTime <= c.loop.GetTime() {
+		return errTimeoutTooShort
+	}
+	return nil
+}
+
+// findRefusalDelay is computeRefusalDelay for a head that is not parsed yet.
+func findRefusalDelay(head []byte) (delay time.Duration, exists bool) {
+	const prefix = timeoutHeader + ":"
+	for line := range bytes.Lines(head) {
+		if len(line) > len(prefix) && strings.EqualFold(string(line[:len(prefix)]), prefix) {
+			return computeRefusalDelay(string(bytes.TrimSpace(line[len(prefix):])))
+		}
+	}
+	return 0, false
+}
+
+// isAbandoned reports whether the caller has gone. Any goroutine may call it.
+func (s *loopStream) isAbandoned() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.isClosed || s.hasInputEnded && eventloop.ReadClock()-s.inputTime >= maxHalfClosedWait
+}
+
+// checkCallerWaits precedes a batch of a request that isDroppable. A read of several steps continues after a half-close.
+func (r *requestContext) checkCallerWaits(kind multibatch.Kind) error {
+	switch {
+	case r.refusalTime != 0 && eventloop.ReadClock() >= r.refusalTime:
+		return fmt.Errorf("%w: %w", gateway.ErrNotAccepted, httpjson.ErrCallerTimeout)
+	case r.connection.server.pacer != nil && (kind != multibatch.KindQuery || !r.hasReply.Load()) &&
+		r.connection.stream.isAbandoned():
+		return errCallerClosed
+	}
+	return nil
+}
+
+// EnableDropping implements httpjson.Exchange.
+func (r *requestContext) EnableDropping() { r.isDroppable.Store(true) }
