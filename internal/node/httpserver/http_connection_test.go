@@ -104,11 +104,26 @@ func exchangeText(connection net.Conn, requests string) (responses []string) {
 	}
 }
 
+// runOnGoroutinesAndOnLoops calls test with each value of Options.IsNonBlocking.
+func runOnGoroutinesAndOnLoops(t *testing.T, test func(*testing.T, Options)) {
+	for name, isNonBlocking := range map[string]bool{"goroutine": false, "loop": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, Options{IsNonBlocking: func(*http.Request) bool { return isNonBlocking }})
+		})
+	}
+}
+
 func TestServerAnswersAsNetHTTPDoes(t *testing.T) {
 	t.Parallel()
+	runOnGoroutinesAndOnLoops(t, compareWithNetHTTP)
+}
+
+func compareWithNetHTTP(t *testing.T, options Options) {
 	handler := http.HandlerFunc(serveSampleRoute)
+	options.Handler = handler
 	listener, dial := listenAndDial(t)
-	defer StartServer(listener, Options{Handler: handler}, unlimitedBudget{}, slog.New(slog.DiscardHandler)).Close()
+	defer StartServer(listener, options, unlimitedBudget{}, slog.New(slog.DiscardHandler)).Close()
 	referenceListener, dialReference := listenAndDial(t)
 	reference := &http.Server{Handler: handler, MaxHeaderBytes: maxHeaderSize, ErrorLog: log.New(io.Discard, "", 0)}
 	go func() { _ = reference.Serve(referenceListener) }()
