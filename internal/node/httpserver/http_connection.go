@@ -134,6 +134,9 @@ func (c *httpConnection) HandleInputEnd(*eventloop.Conn) {
 // HandleDrain implements eventloop.DrainHandler.
 func (c *httpConnection) HandleDrain(*eventloop.Conn) {
 	c.stream.applyChange(func() { c.stream.isWriteBlocked = false })
+	if c.state == stateIdle {
+		c.setDueTime(c.loop.GetTime() + idleTimeout)
+	}
 	c.advance()
 }
 
@@ -155,6 +158,8 @@ func (c *httpConnection) advance() {
 	for c.state <= stateReadingHead && c.conn.IsOpen() && c.beginRequest() {
 	}
 	switch {
+	case c.state == stateServing && c.isHijackEnded && !c.conn.IsWriteBlocked():
+		c.conn.Close()
 	case c.state == stateServing || c.state == stateReleased:
 	case c.isClosed:
 		c.releaseConnection()
