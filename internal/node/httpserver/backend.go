@@ -69,7 +69,8 @@ func awaitReplyWithinRate(ctx context.Context, backend Backend, batch multibatch
 				return multibatch.Reply{}, err
 			}
 		}
-		reply, err := awaitReply(ctx, request, pendingSubmission{backend: backend, sender: sender, batch: batch}, refusalTime)
+		submission := pendingSubmission{backend: backend, sender: sender, batch: batch}
+		reply, err := awaitReply(ctx, request, submission, refusalTime)
 		if err == nil && request != nil {
 			request.hasReply.Store(true)
 			if batch.Kind != multibatch.KindQuery && !batch.IsKeyLookup {

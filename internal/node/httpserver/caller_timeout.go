@@ -73,7 +73,7 @@ func (s *loopStream) isAbandoned() bool {
 	return s.isClosed || s.hasInputEnded && eventloop.ReadClock()-s.inputTime >= maxHalfClosedWait
 }
 
-// checkCallerWaits precedes a batch of a request that isDroppable. A read of several steps continues after a half-close.
+// checkCallerWaits precedes a batch of a request that isDroppable. A read that has begun continues after a half-close.
 func (r *requestContext) checkCallerWaits(kind multibatch.Kind) error {
 	switch {
 	case r.refusalTime != 0 && eventloop.ReadClock() >= r.refusalTime:

@@ -51,7 +51,8 @@ func (l *httpLoop) takeCoroutine() *coroutine {
 }
 
 func (l *httpLoop) releaseCoroutine(finished *coroutine) {
-	if finished.connection, finished.request = nil, nil; len(l.idleCoroutines) < maxIdleCoroutineCount && !l.isStopping {
+	finished.connection, finished.request = nil, nil
+	if len(l.idleCoroutines) < maxIdleCoroutineCount && !l.isStopping {
 		l.idleCoroutines = append(l.idleCoroutines, finished)
 	} else {
 		finished.stop()

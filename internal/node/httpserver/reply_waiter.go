@@ -69,7 +69,8 @@ func awaitReply(
 	if request != nil && request.isOnLoop.Load() {
 		deadline, _ := ctx.Deadline()
 		var isComplete bool
-		completions, isComplete = request.connection.awaitOnLoop(submission, min(refusalTime, convertDeadline(deadline)))
+		endTime := min(refusalTime, convertDeadline(deadline))
+		completions, isComplete = request.connection.awaitOnLoop(submission, endTime)
 		if isComplete {
 			result := <-completions
 			return result.reply, result.err

@@ -324,5 +324,6 @@ func (w *responseWriter) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	c.exchange.isHijacked, w.err = true, http.ErrHijacked
 	c.returnChunkInput()
 	stream := hijackedStream{&c.stream}
-	return stream, bufio.NewReadWriter(bufio.NewReader(stream), bufio.NewWriter(stream)), stream.SetDeadline(time.Time{})
+	buffers := bufio.NewReadWriter(bufio.NewReader(stream), bufio.NewWriter(stream))
+	return stream, buffers, stream.SetDeadline(time.Time{})
 }

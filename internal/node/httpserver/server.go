@@ -93,7 +93,9 @@ type Server struct {
 func StartServer(listener net.Listener, options Options, budget ConnectionBudget, logger *slog.Logger) *Server {
 	s := &Server{
 		listener: newBudgetListener(listener, budget), credentials: options.Credentials,
-		loops: loopGroup{maxCount: min(options.CoreCount, maxLoopCount), coalescingInterval: options.CoalescingInterval},
+		loops: loopGroup{
+			maxCount: min(options.CoreCount, maxLoopCount), coalescingInterval: options.CoalescingInterval,
+		},
 		adoptOptions: eventloop.AdoptOptions{
 			TLS: options.Credentials.NewClientListenerTLSConfig(), HandshakeTimeout: readHeaderTimeout,
 			PlaintextResponse: plaintextResponse,
