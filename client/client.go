@@ -47,6 +47,16 @@ func addTicketingDefaults(config Config) Config {
 			return eventview.IsUrgent(sliceview.Convert[reservation.Event](events))
 		}
 	}
+	if config.IsLookup == nil {
+		config.IsLookup = func(events []logclient.Event) bool {
+			return eventview.IsLookup(sliceview.Convert[reservation.Event](events))
+		}
+	}
+	if config.AreRelated == nil {
+		config.AreRelated = func(earlier, later []logclient.Event) bool {
+			return eventview.SharesReservation(sliceview.Convert[byte](earlier), sliceview.Convert[byte](later))
+		}
+	}
 	return config
 }
 

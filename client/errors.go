@@ -27,7 +27,11 @@ var (
 	ErrAccessDenied   = logclient.ErrAccessDenied
 	ErrLimitExceeded  = logclient.ErrLimitExceeded
 	ErrForbidden      = logclient.ErrForbidden
+	ErrOverloaded     = logclient.ErrOverloaded
 )
+
+// Refusal is the cause of ErrLimitExceeded, ErrForbidden and ErrOverloaded, and says when to try again.
+type Refusal = logclient.Refusal
 
 // RequestError reports a request that got no results.
 type RequestError = logclient.RequestError

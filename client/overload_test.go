@@ -55,7 +55,7 @@ func TestConfirmOvertakesOnlyConcurrentCalls(t *testing.T) {
 	}
 	submitConcurrently(slices.Repeat([]reservation.Event{hold}, blockingCount)...)
 	waitForPendingCount(t, connected, maxPendingCount)
-	submitConcurrently(reservation.NewConfirm(seats, id))
+	submitConcurrently(reservation.NewConfirm(seats, reservation.NewID()))
 	waitForPendingCount(t, connected, maxPendingCount+1)
 	resumeGateway()
 	require.NoError(t, group.Wait())

@@ -19,6 +19,11 @@ const (
 	ResultSize = 32
 	// MaxEventCount is the largest number of events in one request.
 	MaxEventCount = 64
+
+	// minBulkTimeout is the timeout from which an overload does not shed a call of SubmitAsync. The later calls of a
+	// pipeline often depend on it.
+	minBulkTimeout        = 10 * time.Second
+	contextDeadlineMargin = 2 * time.Millisecond
 )
 
 // Event is one input of the cluster's state machine, which defines its content.
@@ -36,17 +41,15 @@ type Call struct {
 	history [4]byte
 
 	// The client's mutex guards the remaining fields.
-	client   *Client
-	events   []Event
-	deadline time.Duration
+	client *Client
+	// request has no Events once the call is done.
+	request   clientcore.Request
+	startTime time.Duration
 	// slots is Client.pendingSlots or Client.urgentSlots.
-	slots   chan struct{}
-	isAsync bool
+	slots chan struct{}
 	// sequence is 0 unless the session holds the request.
 	sequence    uint64
 	stopContext func() bool
-	// deadlineTimer is nil unless the call has waited for a slot or was overtaken.
-	deadlineTimer *time.Timer
 }
 
 // Done returns a channel that is closed when the call has its results or its error.
@@ -85,15 +88,22 @@ func (c *Client) SubmitAsync(ctx context.Context, events ...Event) *Call {
 }
 
 func (c *Client) startCall(ctx context.Context, events []Event, isAsync bool) *Call {
-	call := &Call{done: make(chan struct{}), client: c, events: events, deadline: c.getTime() + c.config.RequestTimeout}
-	call.slots, call.isAsync = c.pendingSlots, isAsync
-	if c.config.IsUrgent != nil && c.config.IsUrgent(events) {
+	call := &Call{done: make(chan struct{}), client: c, startTime: c.getTime(), slots: c.pendingSlots}
+	call.request = clientcore.Request{
+		Events: sliceview.Convert[byte](events), Deadline: call.startTime + c.config.RequestTimeout, IsOrdered: isAsync,
+	}
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		// The margin lets ctx end first, so that the caller sees its error.
+		timeout := min(time.Until(deadline), c.config.RequestTimeout) + contextDeadlineMargin
+		call.request.Deadline = min(call.request.Deadline, call.startTime+timeout)
+	}
+	call.request.Priority = c.selectPriority(call, events)
+	if call.request.Priority == wire.PriorityUrgent {
 		call.slots = c.urgentSlots
 	}
-	hasWaited, err := c.acquireSlot(ctx, call)
-	if err != nil {
+	if err := c.acquireSlot(ctx, call, len(events)); err != nil {
 		c.failedCallCount.Add(1)
-		call.err = &RequestError{Cause: err}
+		call.err, call.request.Events = &RequestError{Cause: err}, nil
 		close(call.done)
 		return call
 	}
@@ -103,80 +113,67 @@ func (c *Client) startCall(ctx context.Context, events []Event, isAsync bool) *C
 		call.fail(false, c.stopReason)
 		return call
 	}
-	// The session expires the calls in flight, which admits and expires the queued ones in order. Only
-	// a call that has waited for a slot, or was overtaken, can be due before those ahead of it.
-	if hasWaited {
-		call.startDeadlineTimer()
-	}
-	c.enqueueCall(call)
+	c.queue.Push(call.startTime, call.request, call)
 	if isAsync && ctx.Done() != nil {
 		call.stopContext = context.AfterFunc(ctx, func() { call.cancel(ctx.Err()) })
 	}
 	return call
 }
 
-// enqueueCall lets an urgent call overtake the blocking calls at the end of the queue. Those are concurrent
-// with it, so no caller can rely on their order.
-func (c *Client) enqueueCall(call *Call) {
-	calls := c.queue.GetItems()
-	index := len(calls)
-	if call.slots == c.urgentSlots {
-		for ; index > 0 && !calls[index-1].isAsync && calls[index-1].slots != c.urgentSlots; index-- {
-			calls[index-1].startDeadlineTimer()
-		}
-	}
-	c.queue.InsertAt(index, call)
-}
-
-func (call *Call) startDeadlineTimer() {
-	if call.deadlineTimer == nil && !call.isDone() {
-		timeout := call.deadline - call.client.getTime()
-		call.deadlineTimer = time.AfterFunc(timeout, func() { call.cancel(clientcore.ErrDeadline) })
+func (c *Client) selectPriority(call *Call, events []Event) wire.Priority {
+	switch {
+	case c.config.IsUrgent != nil && c.config.IsUrgent(events):
+		return wire.PriorityUrgent
+	case call.request.IsOrdered && call.request.Deadline-call.startTime >= minBulkTimeout:
+		return wire.PriorityBulk
+	case c.config.IsLookup != nil && c.config.IsLookup(events):
+		return wire.PriorityLow
+	default:
+		return wire.PriorityNormal
 	}
 }
 
-func (c *Client) acquireSlot(ctx context.Context, call *Call) (hasWaited bool, err error) {
-	if eventCount := len(call.events); eventCount < 1 || eventCount > MaxEventCount {
-		return false, fmt.Errorf("%w, got %d events", ErrInvalidRequest, eventCount)
+func (c *Client) acquireSlot(ctx context.Context, call *Call, eventCount int) error {
+	if eventCount < 1 || eventCount > MaxEventCount {
+		return fmt.Errorf("%w, got %d events", ErrInvalidRequest, eventCount)
 	}
 	if err := ctx.Err(); err != nil {
-		return false, err
+		return err
 	}
 	select {
 	case call.slots <- struct{}{}:
-		return false, nil
+		return nil
 	default:
 	}
-	timeout := time.NewTimer(call.deadline - c.getTime())
+	timeout := time.NewTimer(call.startTime + c.config.RequestTimeout - c.getTime())
 	defer timeout.Stop()
 	select {
 	case call.slots <- struct{}{}:
-		return true, nil
+		return nil
 	case <-ctx.Done():
-		return true, ctx.Err()
+		return ctx.Err()
 	case <-timeout.C:
-		return true, convertCoreError(clientcore.ErrDeadline)
+		return convertCoreError(clientcore.ErrDeadline)
 	}
 }
 
-// admitQueuedCalls moves calls from the queue into the session's window.
+// admitQueuedCalls moves calls from the queue into the session's window, and ends those that have failed there.
 func (c *Client) admitQueuedCalls() {
 	now := c.getTime()
-	for c.hasQueuedCall() && c.session.CanSubmit() {
-		call := c.queue.Pop()
-		if now >= call.deadline {
-			call.fail(false, clientcore.ErrDeadline)
-			continue
+	for {
+		queued, isFound := c.queue.Pop(now, c.session)
+		if !isFound {
+			return
 		}
-		sequence, err := c.session.Submit(now, clientcore.Request{
-			Events: sliceview.Convert[byte](call.events), Deadline: call.deadline,
-		})
+		call, err := queued.Value, queued.Err
+		if err == nil {
+			call.sequence, err = c.session.Submit(now, call.request)
+		}
 		if err != nil {
 			call.fail(false, err)
-			continue
+		} else {
+			c.inFlight[call.sequence%wire.ClientMaxInFlight] = call
 		}
-		call.sequence = sequence
-		c.inFlight[sequence%wire.ClientMaxInFlight] = call
 	}
 }
 
@@ -189,11 +186,7 @@ func (call *Call) cancel(reason error) {
 		c.session.Abandon(call.sequence, reason)
 	} else if !call.isDone() {
 		call.fail(false, reason)
-		// A removal takes linear time, so it waits until half of the queue is done.
-		if c.cancelledCount++; 2*c.cancelledCount > c.queue.GetLength() {
-			c.queue.RemoveIf((*Call).isDone)
-			c.cancelledCount = 0
-		}
+		c.queue.CountCancellation()
 	}
 }
 
@@ -206,16 +199,11 @@ func (call *Call) isDone() bool {
 	}
 }
 
-// hasQueuedCall removes the cancelled calls at the front of the queue, and reports whether a call remains.
-func (c *Client) hasQueuedCall() bool {
-	for c.queue.GetLength() > 0 && c.queue.GetItems()[0].isDone() {
-		c.queue.Pop()
-		c.cancelledCount--
-	}
-	return c.queue.GetLength() > 0
-}
-
 func (call *Call) fail(isOutcomeUnknown bool, cause error) {
+	hasContextDeadline := call.request.Deadline < call.startTime+call.client.config.RequestTimeout
+	if hasContextDeadline && errors.Is(cause, clientcore.ErrDeadline) {
+		cause = context.DeadlineExceeded
+	}
 	cause = convertCoreError(cause)
 	if errors.Is(cause, context.DeadlineExceeded) {
 		cause = call.client.addConnectionState(cause)
@@ -230,12 +218,9 @@ func (call *Call) fail(isOutcomeUnknown bool, cause error) {
 }
 
 func (call *Call) finish(err error) {
-	call.err, call.events = err, nil
+	call.err, call.request.Events = err, nil
 	if call.stopContext != nil {
 		call.stopContext()
-	}
-	if call.deadlineTimer != nil {
-		call.deadlineTimer.Stop()
 	}
 	<-call.slots
 	close(call.done)

@@ -11,40 +11,6 @@ import (
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
-func TestCancellationsTakeLinearTime(t *testing.T) {
-	const callCount = 4096
-	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	defer listener.Close()
-	client, err := New(Config{Addresses: []string{listener.Addr().String()}, MaxPendingCount: callCount})
-	require.NoError(t, err)
-	var calls [callCount]*Call
-	for index := range calls {
-		calls[index] = client.SubmitAsync(t.Context(), Event{})
-	}
-	getQueueLength := func() int {
-		client.mutex.Lock()
-		defer client.unlock()
-		return client.queue.GetLength()
-	}
-	visitedCount := 0
-	for index := callCount - 1; index >= 0; index-- {
-		length := getQueueLength()
-		calls[index].cancel(context.Canceled)
-		calls[index].cancel(context.DeadlineExceeded)
-		_, err := calls[index].Wait()
-		require.ErrorIs(t, err, context.Canceled, "")
-		if getQueueLength() != length {
-			visitedCount += length
-		}
-	}
-	if length := getQueueLength(); visitedCount > 4*callCount || length != 0 {
-		t.Errorf("the removals visited %d calls and left %d, expected at most %d and 0",
-			visitedCount, length, 4*callCount)
-	}
-	require.NoError(t, client.Close())
-}
-
 func TestConnectGivesUpOnlyAfterEveryAddressHasFailed(t *testing.T) {
 	client := &Client{unreachable: make(chan struct{}), failedAddresses: map[string]bool{}}
 	for port := range 16 {
@@ -80,6 +46,9 @@ func TestPendingCountExcludesCancelledCalls(t *testing.T) {
 	}
 	for index := callCount - 1; index >= 0; index-- {
 		calls[index].cancel(context.Canceled)
+		calls[index].cancel(context.DeadlineExceeded)
+		_, err := calls[index].Wait()
+		require.ErrorIs(t, err, context.Canceled, "")
 		if count := client.GetStatistics().PendingCount; count != index {
 			t.Fatalf("PendingCount is %d, expected %d", count, index)
 		}

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/network/resolver"
-	"github.com/palomar-seats/packlog/internal/platform/fifo"
+	"github.com/palomar-seats/packlog/internal/platform/sliceview"
 	"github.com/palomar-seats/packlog/internal/protocol/clientcore"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
@@ -39,10 +39,8 @@ type Client struct {
 	mutex      sync.Mutex
 	group      *clientcore.Group
 	session    *clientcore.Session
-	connection *connection       // It is the last active one, or nil.
-	queue      fifo.Queue[*Call] // The calls that wait for space in the session's window, or were cancelled.
-	// cancelledCount is the number of cancelled calls in queue.
-	cancelledCount int
+	connection *connection             // It is the last active one, or nil.
+	queue      clientcore.Queue[*Call] // The calls that wait for space in the session's window.
 	// inFlight holds the calls that the session has accepted, by sequence modulo its length.
 	inFlight [wire.ClientMaxInFlight]*Call
 	// untransmitted collects the calls that outlive an expired session.
@@ -84,6 +82,12 @@ func startClient(config Config, needsUnanimousRefusal bool) (*Client, error) {
 		urgentSlots:  make(chan struct{}, config.MaxPendingCount),
 		ready:        make(chan struct{}), unreachable: make(chan struct{}), finished: make(chan struct{}),
 		timerDeadline: clientcore.NoDeadline, failedAddresses: map[string]bool{},
+	}
+	c.queue.IsCancelled = (*Call).isDone
+	if config.AreRelated != nil {
+		c.queue.AreRelated = func(earlier, later []byte) bool {
+			return config.AreRelated(sliceview.Convert[Event](earlier), sliceview.Convert[Event](later))
+		}
 	}
 	c.mutex.Lock()
 	defer c.unlock()
@@ -182,7 +186,11 @@ func (c *Client) unlock() {
 		c.session.Close(c.getTime())
 	}
 	// The timer only moves earlier, so a busy client rarely touches it.
-	if deadline := c.session.GetNextDeadline(); deadline < c.timerDeadline {
+	deadline := c.session.GetNextDeadline()
+	if c.queue.GetLength() > 0 {
+		deadline = min(deadline, c.queue.GetNextDeadline(c.session))
+	}
+	if deadline < c.timerDeadline {
 		c.timerDeadline = deadline
 		c.timer.Reset(deadline - c.getTime())
 	}

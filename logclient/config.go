@@ -57,9 +57,14 @@ type Config struct {
 	// MaxPendingCount bounds the requests that are queued or in flight. Further submissions block.
 	// Urgent requests have a separate bound of the same size. The default is DefaultMaxPendingCount.
 	MaxPendingCount int
-	// IsUrgent, if set, selects the requests that overtake the queued calls of Submit, but not of SubmitAsync.
-	// Package client selects confirms and extends by default.
+	// IsUrgent, if set, selects the requests that overtake the queued calls of Submit, but not of SubmitAsync, and
+	// that never get ErrOverloaded. Package client selects confirms, extensions and releases by default.
 	IsUrgent func(events []Event) bool
+	// AreRelated, if set, reports whether an urgent request must not overtake an earlier one. It must not call the
+	// Client. Package client selects requests with a reservation in common by default.
+	AreRelated func(earlier, later []Event) bool
+	// IsLookup, if set, selects the requests that get ErrOverloaded first. Package client selects lookups by default.
+	IsLookup func(events []Event) bool
 	// OnHistoryChange is called on a goroutine of its own when the client moves to another history, which may lack
 	// requests that had results. The default logs a warning with log/slog.
 	OnHistoryChange func(previousID, currentID [16]byte)

@@ -30,11 +30,11 @@ func (d *sessionDriver) OnComplete(completion clientcore.Completion) {
 	*slot, call.sequence = nil, 0
 	switch {
 	case completion.Outcome == clientcore.OutcomeApplied:
-		call.results = make([]Result, len(call.events))
+		call.results = make([]Result, len(call.request.Events)/EventSize)
 		copy(sliceview.Convert[byte](call.results), completion.Results)
 		historyID := d.group.GetHistoryID()
 		call.history = [4]byte(historyID[:])
-		d.latency.addLatency((*Client)(d).getTime() - (call.deadline - d.config.RequestTimeout))
+		d.latency.addLatency((*Client)(d).getTime() - call.startTime)
 		call.finish(nil)
 	case completion.Outcome == clientcore.OutcomeNotApplied && errors.Is(completion.Err, ErrSessionExpired):
 		d.untransmitted = append(d.untransmitted, call)
@@ -92,16 +92,17 @@ func (d *sessionDriver) isTransientFailure(reason error) bool {
 func (d *sessionDriver) handleFinishedSession(reason error) {
 	if errors.Is(reason, ErrSessionExpired) {
 		// No copy of these calls can be applied, so a new session cannot duplicate them.
-		d.queue.Prepend(d.untransmitted)
+		for _, call := range slices.Backward(d.untransmitted) {
+			d.queue.PushFront(call.startTime, call.request, call)
+		}
 		d.untransmitted = nil
 		(*Client)(d).openSession(d.session.GetGatewayIndex())
 		return
 	}
 	d.finishError = convertCoreError(reason)
 	d.stopReason = cmp.Or(d.stopReason, d.finishError)
-	for (*Client)(d).hasQueuedCall() {
-		d.queue.Pop().fail(false, cmp.Or(reason, ErrClosed))
-	}
+	d.queue.FailAll(cmp.Or(reason, ErrClosed))
+	(*Client)(d).admitQueuedCalls()
 	d.timer.Stop()
 	close(d.finished)
 }

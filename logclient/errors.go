@@ -39,9 +39,12 @@ var (
 	ErrLimitExceeded = wire.ErrLimitExceeded
 	// ErrForbidden means that the request is outside the scope of the credential. The Client stays usable.
 	ErrForbidden = wire.ErrForbidden
+	// ErrOverloaded means that an overload has refused the request before its timeout, in favor of more urgent ones.
+	// It is not applied. Repeat it after Refusal.RetryAfter.
+	ErrOverloaded = wire.ErrOverloaded
 )
 
-// Refusal is the cause that wraps ErrLimitExceeded or ErrForbidden, and names the limit or scope.
+// Refusal is the cause that wraps ErrLimitExceeded, ErrForbidden or ErrOverloaded, and says when to try again.
 type Refusal = wire.Refusal
 
 // RequestError reports a request that got no results.

@@ -78,7 +78,7 @@ func (c *Client) GetStatistics() Statistics {
 		HasStandby: c.session.HasStandby(), Latency: c.latency, FailedCount: c.failedCallCount.Load(),
 		MoveCount: counts.MoveCount, ResendCount: counts.ResendCount,
 		PingCount: counts.PingCount, DialCount: counts.DialCount, HistoryChangeCount: counts.HistoryChangeCount,
-		PendingCount: c.queue.GetLength() - c.cancelledCount + c.session.GetPendingCount(),
+		PendingCount: c.queue.GetLength() + c.session.GetPendingCount(),
 	}
 	if c.session.GetState() == clientcore.StateReady {
 		statistics.Gateway, statistics.Transport = c.connection.address, TransportTCP

@@ -8,7 +8,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
-// pauseReason is a set of reasons for which a client's connection is not read.
+// pauseReason is a set of reasons for which a client's frames are not handled.
 type pauseReason uint8
 
 const (
@@ -55,11 +55,14 @@ func (g *Gateway) scheduleFrame(client *Client, frame wire.ClientFrame) bool {
 		}
 	}
 	s, turn, charge := &g.scheduler, &client.turn, client.nextCharge
-	isUrgent := func() bool { return charge.cost == 0 || g.isUrgent(frame[wire.ClientRequestHeaderSize:]) }
+	isUrgent := func() bool {
+		return charge.cost == 0 || g.isUrgent(frame[wire.ClientRequestHeaderSize:]) ||
+			g.precedesUrgentRequest(client.backlog)
+	}
 	// The bound covers a request, and the one event that a hello or a ping may add.
 	size := max(len(frame), multibatch.EventSize+multibatch.BatchEntrySize) + multibatch.PackHeaderSize
 	switch {
-	case !g.hasQueueRoom(size):
+	case !g.hasQueueRoom(size), charge.cost > 0 && g.holdIfStalled(frame.GetPriority()):
 	case turn.remainingCost >= max(charge.cost, 1) && turn.remainingSize > 0 && turn.pollCount == s.pollCount &&
 		(!turn.isUrgent || isUrgent()):
 		turn.remainingCost -= charge.cost
@@ -71,9 +74,17 @@ func (g *Gateway) scheduleFrame(client *Client, frame wire.ClientFrame) bool {
 	}
 	turn.remainingCost, turn.remainingSize = 0, int32(size)
 	g.pauseClient(client, pauseScheduler)
-	s.addWaiter(client.share, charge.lane, waiter{client: client, startTime: g.now, deficit: charge.cost}, isUrgent())
+	g.addClientWaiter(client, isUrgent())
 	g.statistics.PauseCount++
 	return false
+}
+
+// addClientWaiter replaces the waiter that client may have.
+func (g *Gateway) addClientWaiter(client *Client, isUrgent bool) {
+	client.waitNumber++
+	client.isUrgentWaiter = isUrgent
+	g.scheduler.addWaiter(client.share, client.nextCharge.lane,
+		waiter{client: client, startTime: g.now, deficit: client.nextCharge.cost, number: client.waitNumber}, isUrgent)
 }
 
 // classifyRequest sets client.nextCharge or g.frameRefusal, unless frame is malformed.
@@ -109,12 +120,13 @@ func (g *Gateway) hasQueueRoom(size int) bool {
 	return queueSize == 0 || queueSize+size <= g.options.MaxQueueSize
 }
 
+// pauseClient keeps reading a client that only waits for its turn.
 func (g *Gateway) pauseClient(client *Client, reason pauseReason) {
 	if client.pauseReasons == 0 {
 		g.pausedCount++
-		client.link.PauseReading()
 	}
 	client.pauseReasons |= reason
+	client.updateReading()
 }
 
 func (g *Gateway) resumeClient(client *Client, reason pauseReason) {
@@ -124,8 +136,28 @@ func (g *Gateway) resumeClient(client *Client, reason pauseReason) {
 	client.pauseReasons &^= reason
 	if client.pauseReasons == 0 {
 		g.pausedCount--
-		client.link.ResumeReading()
+		client.hasUnreadInput = client.hasUnreadInput && client.backlog != nil
+		g.scheduleBacklog(client)
 	}
+	client.updateReading()
+}
+
+func (c *Client) setUnreadInput(hasUnreadInput bool) {
+	c.hasUnreadInput = hasUnreadInput
+	c.updateReading()
+}
+
+func (c *Client) updateReading() {
+	shouldPause := c.hasUnreadInput || c.pauseReasons&^pauseScheduler != 0
+	switch {
+	case shouldPause == c.isLinkPaused, c.state == clientClosed:
+	case shouldPause:
+		c.partialFrameTime = 0
+		c.link.PauseReading()
+	default:
+		c.link.ResumeReading()
+	}
+	c.isLinkPaused = shouldPause
 }
 
 // HandleClientDrain reports that the client's link is no longer write-blocked.

@@ -38,14 +38,18 @@ type Client struct {
 	// nextCharge belongs to the first unconsumed request, or is zero.
 	nextCharge charge
 	turn       turn
+	// backlog is nil unless the gateway has read frames that it has not handled.
+	backlog *backlog
 	// limitRefusal is nil, or has answered refusedSequence, of which no later copy has arrived.
 	limitRefusal *wire.Refusal
 	state        clientState
 	pauseReasons pauseReason
-	isPrivileged bool
-	channel      uint8
-	isRefreshing bool
-	isOverLimit  bool
+	// isLinkPaused says that link is not read, and hasUnreadInput that it holds frames for which backlog had no room.
+	isLinkPaused, hasUnreadInput bool
+	isPrivileged                 bool
+	channel                      uint8
+	isRefreshing                 bool
+	isOverLimit                  bool
 	// isStandby is set from a hello or a ping with that flag until the next request.
 	isStandby       bool
 	acceptsGateways bool
@@ -64,6 +68,12 @@ type Client struct {
 	blockedTime      time.Duration
 	// partialRecordTime is when the sweep first saw the current TLS record incomplete, or 0.
 	partialRecordTime time.Duration
+
+	// waitNumber identifies the client's current waiter.
+	waitNumber     uint32
+	isUrgentWaiter bool
+	// abandonmentEndTime follows the last request that the client has abandoned without stating its timeout.
+	abandonmentEndTime time.Duration
 
 	index                int // in Gateway.clients
 	secret               [multibatch.SecretSize]byte
@@ -109,6 +119,7 @@ func (g *Gateway) RemoveClient(client *Client) {
 		g.pausedCount--
 	}
 	g.unmarkStandby(client)
+	g.discardBacklog(client)
 	client.lease.Release()
 	client.state, client.link = clientClosed, nil
 	lastIndex := len(g.clients) - 1
@@ -118,40 +129,54 @@ func (g *Gateway) RemoveClient(client *Client) {
 	g.clients = g.clients[:lastIndex]
 }
 
-// HandleClientData handles the whole frames at the start of data and returns their size. The driver
+// HandleClientData takes whole frames from the start of data and returns their size. The driver
 // presents the rest again when more has arrived or reading is resumed.
 func (g *Gateway) HandleClientData(now time.Duration, client *Client, data []byte) (consumedCount int) {
 	g.now = now
 	// During a turn, data may have waited for it.
-	if client.inFlightCount == 0 && client.turn.remainingCost == 0 {
+	if client.inFlightCount == 0 && client.turn.remainingCost == 0 && client.pauseReasons == 0 {
 		client.silenceTime = now
 	}
+	// The frames of a loop that is far behind may be abandoned too.
+	readsAhead := client.backlog != nil || client.state == clientReady && g.readDelays().Input >= minCongestionLoopDelay
 	for client.state != clientClosed && consumedCount < len(data) {
 		remaining := data[consumedCount:]
 		frame, err := wire.SplitClientFrame(remaining)
 		switch {
+		case readsAhead:
+			consumedCount += g.readAhead(client, remaining)
+			if client.backlog != nil {
+				return consumedCount
+			}
+			readsAhead = false
 		case err != nil:
 			g.failClient(client, wire.ClientErrorMalformed, err.Error())
 		case frame == nil && client.state == clientAwaitingHello && len(remaining) >= wire.ClientMaxHelloSize:
 			g.failClient(client, wire.ClientErrorMalformed,
 				fmt.Sprintf("first frame exceeds the hello limit of %d bytes", wire.ClientMaxHelloSize))
 		case frame == nil:
-			if client.partialFrameTime == 0 {
+			if client.partialFrameTime == 0 && !client.isLinkPaused {
 				client.partialFrameTime = now
 			}
 			return consumedCount
-		case !g.admitFrame(client, frame):
-			client.partialFrameTime = 0
-			return consumedCount
+		case g.admitFrame(client, frame):
+			consumedCount, client.partialFrameTime = consumedCount+len(frame), 0
+			g.handleAdmittedFrame(client, frame)
+		case client.pauseReasons == pauseScheduler && client.state == clientReady && g.backlogs.hasRoom():
+			readsAhead = true
 		default:
-			client.frameTime, client.partialFrameTime = now, 0
-			consumedCount += len(frame)
-			if err := g.handleFrame(client, frame); err != nil {
-				g.failClient(client, wire.ClientErrorMalformed, err.Error())
-			}
+			client.setUnreadInput(true)
+			return consumedCount
 		}
 	}
 	return len(data)
+}
+
+func (g *Gateway) handleAdmittedFrame(client *Client, frame wire.ClientFrame) {
+	client.frameTime = g.now
+	if err := g.handleFrame(client, frame); err != nil {
+		g.failClient(client, wire.ClientErrorMalformed, err.Error())
+	}
 }
 
 // handleFrame returns an error if the frame is malformed or unexpected.
@@ -189,7 +214,7 @@ func (g *Gateway) handleRequest(client *Client, frame wire.ClientFrame) error {
 		Kind:             multibatch.KindRequest,
 		Session:          client.session,
 		Sequence:         request.Sequence,
-		LowestUnanswered: request.LowestUnanswered,
+		LowestUnanswered: client.backlog.getLowestUnanswered(&request),
 		Privileged:       client.isPrivileged,
 		Channel:          client.channel,
 		Events:           request.Events,
@@ -240,6 +265,7 @@ func (g *Gateway) routeReply(route *route, reply *multibatch.Reply) {
 		g.sendFrame(client, wire.AppendClientReply(g.frame[:0], wire.ClientReply{
 			Sequence: route.sequence, Status: getClientStatus(reply.Status),
 			Checksum: reply.Checksum, Results: reply.Results,
+			QueueDelay: g.getQueueDelay(client.share, route.charge.lane),
 		}))
 	}
 	if client.pauseReasons != 0 {

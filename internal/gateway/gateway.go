@@ -65,8 +65,13 @@ type Gateway struct {
 	unauthenticatedCount int
 	scheduler            scheduler
 	overload             overloadDetector
+	backlogs             backlogTable
+	// loopDelay is how far the loop was behind at the start of the last Poll.
+	loopDelay time.Duration
 	// frameRefusal passes a refusal from admitFrame to handleRequest.
-	frameRefusal   *wire.Refusal
+	frameRefusal *wire.Refusal
+	// shedRefusal is a scratch value.
+	shedRefusal    wire.Refusal
 	submissionSize int
 	pool           sessionPool
 	weighWithHint  packlog.HintWeigher
@@ -123,22 +128,28 @@ func (u *Uplink) AddCore(wake func()) *Gateway {
 func (g *Gateway) Poll(now time.Duration) (deadline time.Duration) {
 	g.now = now
 	g.observeLoopDelay()
+	delays := g.readDelays()
+	g.loopDelay = delays.Input + delays.Output
 	g.routeAnsweredGroups()
 	if now >= g.nextMaintenanceTime {
 		g.nextMaintenanceTime = now + g.options.MaintenanceInterval
 		g.sweepClients()
 		g.closeIdleSessions()
 		g.detectOverload()
+		if g.submissionSize > 0 && g.scheduler.waiterCount > 0 {
+			g.removeStaleWaiters(false)
+		}
 		g.scheduler.sampleSerialCosts()
 	}
 	if now >= g.nextUsageTime {
 		g.nextUsageTime = now + usageInterval
-		g.removeStaleWaiters()
+		g.removeStaleWaiters(true)
 		g.publishUsage()
 		if g.unansweredGroups.GetLength() == 0 {
 			g.scheduler.window.resetIfIdle(now)
 		}
 	}
+	g.serveBacklogs()
 	g.scheduler.pollCount++
 	hasGranted := g.grantTurns()
 	g.finishGroup()

@@ -43,12 +43,17 @@ func (c *testClient) isReadable() bool { return c.hasInput && !c.isPaused && !c.
 
 func (c *testClient) send(data []byte) { c.input, c.hasInput = append(c.input, data...), true }
 
+// getLowestUnanswered abandons no request that the window allows to be unanswered.
+func (c *testClient) getLowestUnanswered() uint64 {
+	return max(c.lastSequence, wire.ClientMaxInFlight) - wire.ClientMaxInFlight + 1
+}
+
 // sendRequests sends requestCount requests whose events identify the session and the sequence.
 func (c *testClient) sendRequests(requestCount, eventCount int) {
 	for range requestCount {
 		c.lastSequence++
 		c.send(wire.AppendClientRequest(nil, wire.ClientRequest{
-			Sequence: c.lastSequence, LowestUnanswered: c.lastSequence,
+			Sequence: c.lastSequence, LowestUnanswered: c.getLowestUnanswered(),
 			Events: buildEvents(c.session, c.lastSequence, eventCount),
 		}))
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/node/metrics"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 const (
@@ -15,6 +16,9 @@ const (
 	// against it recoveryFactor times.
 	minOverloadDuration = 2 * time.Second
 	recoveryFactor      = 2
+
+	// minStallDuration without a result is a stall of the cluster, and not an overload.
+	minStallDuration = 500 * time.Millisecond
 
 	// slowRequestLatency is the latency from which a request is reported, at most once per slowRequestInterval.
 	slowRequestLatency  = 500 * time.Millisecond
@@ -34,16 +38,63 @@ type SlowRequest struct {
 }
 
 type overloadDetector struct {
-	congestionEndTime  time.Duration
-	congestionDuration time.Duration
-	updateTime         time.Duration
+	stallEndTime        time.Duration
+	congestionStartTime time.Duration
+	congestionEndTime   time.Duration
+	congestionDuration  time.Duration
+	updateTime          time.Duration
 	// handlerCongestionEndTime follows HTTP requests whose mean wait for their handler was minCongestionWait.
 	handlerCongestionEndTime time.Duration
 }
 
 func (d *overloadDetector) observeWait(now, wait time.Duration) {
-	if wait >= minCongestionWait {
-		d.congestionEndTime = now + time.Second
+	if wait < minCongestionWait {
+		return
+	}
+	if now >= d.congestionEndTime {
+		d.congestionStartTime = now
+	}
+	d.congestionEndTime = now + time.Second
+}
+
+func (g *Gateway) isStalled() bool {
+	groups := g.unansweredGroups.GetItems()
+	return g.now-g.lastResultTime >= minStallDuration && len(groups) > 0 &&
+		g.now-groups[0].openTime >= minStallDuration
+}
+
+// holdIfStalled reports whether a request must wait for the next result. A packed one would be applied even if its
+// caller gave up during the stall.
+func (g *Gateway) holdIfStalled(priority wire.Priority) bool {
+	isHeld := priority.IsSheddable() && g.isStalled()
+	g.scheduler.awaitsResult = g.scheduler.awaitsResult || isHeld
+	return isHeld
+}
+
+// observeProgress handles a result.
+func (g *Gateway) observeProgress() {
+	if g.now-g.lastResultTime >= minStallDuration {
+		g.overload.stallEndTime = g.now
+	}
+	g.lastResultTime, g.scheduler.awaitsResult = g.now, false
+}
+
+// shouldShed reports whether an overload refuses a request that has waited since arrivalTime. The time of a stall does
+// not count, so requests wait through a failover.
+func (g *Gateway) shouldShed(arrivalTime, timeout time.Duration, priority wire.Priority) bool {
+	d := &g.overload
+	startTime := max(arrivalTime, max(d.congestionStartTime, d.stallEndTime)+wire.SheddingDelay)
+	return priority.IsSheddable() && g.now < d.congestionEndTime && g.now-g.lastResultTime < minStallDuration &&
+		g.now-startTime >= priority.GetMaxWait(timeout)
+}
+
+// countDrop counts a request that leaves the queue unpacked. Unless it isRefused, its caller has given up.
+func (g *Gateway) countDrop(share *share, isRefused bool) {
+	if isRefused {
+		g.statistics.RefusalCount++
+		g.scheduler.countRefusal(share)
+	} else {
+		g.statistics.AbandonedCount++
 	}
 }
 

@@ -107,11 +107,11 @@ func TestOverloadSharesBytesEqually(t *testing.T) {
 	for range eventCounts {
 		h.openSession("")
 	}
-	for index, eventCount := range eventCounts {
-		h.clients[index].sendEvents(16000/eventCount, repeatEvent(lookupEvent, eventCount)...)
-	}
-	h.poll()
 	for range 400 {
+		for index, client := range h.clients {
+			client.fillWindow(repeatEvent(lookupEvent, eventCounts[index]))
+		}
+		h.poll()
 		h.answerOldestPack(0, nil)
 	}
 	var shares []int

@@ -95,14 +95,22 @@ func (g *Gateway) findScopeRefusal(
 	return nil
 }
 
+// followsRefusal reports whether request would be logged as a gap.
+func (c *Client) followsRefusal(request *wire.ClientRequest) bool {
+	return c.limitRefusal != nil && c.backlog.getLowestUnanswered(request) <= c.refusedSequence &&
+		c.refusedSequence < request.Sequence
+}
+
 // findRefusal is called once for each copy of a client's request.
 func (g *Gateway) findRefusal(client *Client, policy *credentials.Policy, request *wire.ClientRequest) *wire.Refusal {
 	if refusal := g.findScopeRefusal(&client.principal, policy, request.Events); refusal != nil {
 		return refusal
 	}
-	if client.limitRefusal != nil &&
-		request.LowestUnanswered <= client.refusedSequence && client.refusedSequence < request.Sequence {
-		return client.limitRefusal // The copy would be logged as a gap.
+	if client.followsRefusal(request) {
+		if client.limitRefusal.IsOverloaded {
+			client.refusedSequence = request.Sequence
+		}
+		return client.limitRefusal
 	}
 	refusal := g.takeRate(client.share.usage, policy, request.Events, false, false)
 	if refusal != client.limitRefusal {
@@ -111,20 +119,28 @@ func (g *Gateway) findRefusal(client *Client, policy *credentials.Policy, reques
 	return refusal
 }
 
+// refuseRequest sends a result of findRefusal.
 func (g *Gateway) refuseRequest(client *Client, sequence uint64, refusal *wire.Refusal) {
-	if client.acceptsRefusals {
-		g.sendFrame(client, wire.AppendClientRefusal(g.frame[:0], sequence, refusal))
-	} else {
-		reply := wire.ClientReply{Sequence: sequence, Status: uint8(multibatch.StatusBusy)}
-		if refusal.IsForbidden {
-			reply.Status = wire.ClientStatusForbidden
-		}
-		g.sendFrame(client, wire.AppendClientReply(g.frame[:0], reply))
+	g.sendRefusal(client, sequence, refusal)
+	if refusal.IsOverloaded {
+		return
 	}
 	g.scheduler.countRefusal(client.share)
 	if client.refusalCount++; client.refusalCount >= maxRefusalCount {
 		g.pauseClient(client, pauseRefusals)
 	}
+}
+
+func (g *Gateway) sendRefusal(client *Client, sequence uint64, refusal *wire.Refusal) {
+	if client.acceptsRefusals {
+		g.sendFrame(client, wire.AppendClientRefusal(g.frame[:0], sequence, refusal))
+		return
+	}
+	reply := wire.ClientReply{Sequence: sequence, Status: uint8(multibatch.StatusBusy)}
+	if refusal.IsForbidden {
+		reply.Status = wire.ClientStatusForbidden
+	}
+	g.sendFrame(client, wire.AppendClientReply(g.frame[:0], reply))
 }
 
 func (s *scheduler) countRefusal(share *share) {

@@ -49,13 +49,20 @@ type charge struct {
 	isSerial bool
 }
 
-// waiter is a paused client, whose requests stay in its connection, or a submission.
+// waiter is a paused client or a submission.
 type waiter struct {
 	client     *Client
 	submission *submission
 	startTime  time.Duration
 	// deficit is the cost of the next request, less bulkTurnCost for each turn that the waiter has skipped.
 	deficit int32
+	// number is the Client.waitNumber of this entry.
+	number uint32
+}
+
+// isStale reports whether the client has closed, or has ended the wait of this entry.
+func (w *waiter) isStale() bool {
+	return w.client != nil && (w.client.state == clientClosed || w.client.waitNumber != w.number)
 }
 
 type lane struct {
@@ -106,7 +113,9 @@ type scheduler struct {
 	pollCount    uint32
 	// isQueueFull says that the room in Options.MaxQueueSize is reserved for turns.
 	isQueueFull bool
-	waiterCount int
+	// awaitsResult suspends the turns during a stall.
+	awaitsResult bool
+	waiterCount  int
 	// readyShares has every share with a lane that has both a waiter and room.
 	readyShares fifo.Queue[*share]
 
@@ -135,6 +144,15 @@ func (s *scheduler) sampleSerialCosts() {
 
 func (s *scheduler) hasLaneRoom(share *share, index laneIndex) bool {
 	return share.lanes[index].inFlightCost < s.getLaneLimit(share, index)
+}
+
+// getQueueDelay returns for how long the first waiter of a lane that is not urgent has waited, apart from a stall.
+func (g *Gateway) getQueueDelay(share *share, index laneIndex) time.Duration {
+	waiters := share.lanes[index].normal.GetItems()
+	if len(waiters) == 0 {
+		return g.loopDelay
+	}
+	return g.loopDelay + g.now - max(waiters[0].startTime, g.overload.stallEndTime)
 }
 
 // canAdmit reports whether a request needs no turn.
@@ -246,7 +264,7 @@ func (g *Gateway) grantTurns() (hasGranted bool) {
 	s := &g.scheduler
 	turnSize := g.options.FairShareSize + wire.ClientMaxFrameSize // A turn may overrun by one frame.
 	reservedSize := turnSize
-	for s.readyShares.GetLength() > 0 {
+	for s.readyShares.GetLength() > 0 && !s.awaitsResult {
 		if !g.hasQueueRoom(reservedSize) || hasGranted && reservedSize > g.options.MaxQueueSize {
 			s.isQueueFull = s.waiterCount > 0 || hasGranted
 			return hasGranted
@@ -262,11 +280,16 @@ func (g *Gateway) grantTurns() (hasGranted bool) {
 		share.peakWait.observeLatency(g.now, wait)
 		g.overload.observeWait(g.now, wait)
 		switch client := next.client; {
-		case client == nil:
-			g.admitSubmission(next.submission)
-		case client.state != clientClosed:
+		case next.isStale():
+		case client != nil:
 			g.grantClientTurn(client, isUrgent, wait)
 			reservedSize += int(client.turn.remainingSize)
+		default:
+			if err := g.findWaitError(next.submission); err != nil {
+				g.refuseSubmission(next.submission, err)
+			} else {
+				g.admitSubmission(next.submission)
+			}
 		}
 	}
 	s.isQueueFull = s.isQueueFull && hasGranted && g.getQueueSize()+reservedSize > g.options.MaxQueueSize/2
@@ -279,6 +302,10 @@ func (g *Gateway) grantClientTurn(client *Client, isUrgent bool, wait time.Durat
 		cost, size = cost/lightTurnDivisor, size/lightTurnDivisor
 	} else if g.scheduler.window.isExclusive {
 		cost = exclusiveTurnCost
+	}
+	if g.now < client.abandonmentEndTime {
+		// The oldest requests of such a client are about to time out, and only the later ones are of use.
+		cost, size = exclusiveTurnCost, int32(g.options.FairShareSize)*(exclusiveTurnCost/bulkTurnCost)
 	}
 	cost, size = max(cost, client.nextCharge.cost), max(size, client.turn.remainingSize)
 	client.turn = turn{remainingCost: cost, remainingSize: size, reservedCost: cost, isUrgent: isUrgent, wait: wait}

@@ -39,9 +39,15 @@ func (c *testClient) sendEvents(requestCount int, events ...reservation.Event) {
 	for range requestCount {
 		c.lastSequence++
 		c.send(wire.AppendClientRequest(nil, wire.ClientRequest{
-			Sequence: c.lastSequence, LowestUnanswered: c.lastSequence, Events: eventview.ViewEventBytes(events),
+			Sequence: c.lastSequence, LowestUnanswered: c.getLowestUnanswered(),
+			Events: eventview.ViewEventBytes(events),
 		}))
 	}
+}
+
+// fillWindow sends as many requests as a client may without abandoning one.
+func (c *testClient) fillWindow(events []reservation.Event) {
+	c.sendEvents(wire.ClientMaxInFlight-int(c.lastSequence)+c.getReplyCount(), events...)
 }
 
 // loadModel connects several gateways to one primary, which executes their packs in order of arrival.
@@ -274,10 +280,11 @@ func TestConnectionsShareByCost(t *testing.T) {
 	h := newHarness(t, Options{})
 	clients := h.openSearchingSessions(80)
 	eventCounts := []int{4, 64} // Their costs are 352 and 5,152.
-	for index, client := range clients {
-		client.sendEvents(1024/eventCounts[index%2], repeatEvent(holdEvent, eventCounts[index%2])...)
-	}
-	for h.poll(); clients[79].getReplyCount() < 8; {
+	for clients[79].getReplyCount() < 8 {
+		for index, client := range clients {
+			client.fillWindow(repeatEvent(holdEvent, eventCounts[index%2]))
+		}
+		h.poll()
 		h.answerOldestPack(0, nil)
 	}
 	requireWithin(t, "the ratio of the costs", float64(clients[78].getReplyCount())*352/(8*5152), 0.7, 1.4)

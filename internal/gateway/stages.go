@@ -51,7 +51,7 @@ func (g *Gateway) observeArrival(group *batchGroup, route *route, turnWait time.
 // observeResult records the mean request of an answered group once for each of its requests.
 func (g *Gateway) observeResult(group *batchGroup, unansweredCount int) {
 	g.peakLatency.observeLatency(g.now, g.now-group.openTime)
-	g.lastResultTime = g.now
+	g.observeProgress()
 	primary, delays, requestCount := group.primaryTiming, g.readDelays(), time.Duration(len(group.routes))
 	stages := metrics.StageDurations{
 		metrics.StageSocket:      group.arrivals.socketWait / requestCount,

@@ -41,6 +41,8 @@ type Statistics struct {
 	// PauseCount and RefusalCount say how often an overload paused a client or refused a request.
 	PauseCount   uint64 `json:"pause_count"`
 	RefusalCount uint64 `json:"refusal_count"`
+	// AbandonedCount requests were not packed because their callers had given up.
+	AbandonedCount uint64 `json:"abandoned_count"`
 	// ReplyCounts is indexed by multibatch.Status.
 	ReplyCounts [multibatch.StatusLimit]uint64 `json:"reply_counts"`
 	// ResultCounts counts the results of applied events by their first byte, which is the state
@@ -104,6 +106,7 @@ func (s *Statistics) Add(other *Statistics) {
 	s.EventCount += other.EventCount
 	s.PauseCount += other.PauseCount
 	s.RefusalCount += other.RefusalCount
+	s.AbandonedCount += other.AbandonedCount
 	for status, count := range other.ReplyCounts {
 		s.ReplyCounts[status] += count
 	}

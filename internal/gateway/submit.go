@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/node/credentials"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 // maxSubmissionOutage is the primary outage beyond which Submit refuses instead of queueing.
@@ -23,6 +25,13 @@ const (
 	maxUrgentSubmissionWait = 7 * time.Second // The timeout of an HTTP request leaves time for its commit.
 )
 
+// OverloadRetryAfter is the delay before a caller should repeat a submission that has got ErrOverloaded.
+const OverloadRetryAfter = wire.MaxOverloadRetryAfter
+
+// assumedTimeout replaces a Sender.Timeout of 0 when an overload sheds requests. A caller that does not state its
+// timeout may still have a short one.
+const assumedTimeout = 500 * time.Millisecond
+
 // ErrNotAccepted is wrapped by every error of Submit. The batch was not packed, so it is not applied.
 var ErrNotAccepted = errors.New("the gateway did not accept the request")
 
@@ -34,6 +43,7 @@ var (
 	ErrNoPrimary    = fmt.Errorf("%w: it has no contact with a primary", ErrNotAccepted)
 	ErrShuttingDown = fmt.Errorf("%w: it is shutting down", ErrNotAccepted)
 	ErrLogFull      = fmt.Errorf("%w: %s", ErrNotAccepted, logFullText)
+	ErrWithdrawn    = fmt.Errorf("%w: its caller has withdrawn it", ErrNotAccepted)
 )
 
 // ErrAborted completes a submission whose gateway stopped, or gave it up after maxSubmittedWriteAge.
@@ -52,6 +62,10 @@ type submission struct {
 	charge               charge
 	turnWait             time.Duration
 	isUrgent, isAdmitted bool
+	// These are those of the Sender.
+	priority    wire.Priority
+	timeout     time.Duration
+	isWithdrawn func() bool
 }
 
 // Sender is the origin of a submission.
@@ -65,6 +79,13 @@ type Sender struct {
 	MayBorrowRate bool
 	// IsLookupOfWrite says that the batch is a query that precedes a write, such as one for its labels.
 	IsLookupOfWrite bool
+	// Timeout is the remaining time of the caller, or 0 if it has stated none.
+	Timeout time.Duration
+	// Priority decides when an overload refuses a batch whose events are not urgent.
+	Priority wire.Priority
+	// IsWithdrawn, if not nil, is called on the core's thread while the batch waits for its turn. True ends the
+	// submission with ErrWithdrawn.
+	IsWithdrawn func() bool
 }
 
 // Submit packs a query, a keyed request or a request together with the clients' requests. For a request
@@ -124,13 +145,16 @@ func (g *Gateway) scheduleSubmission(sender *Sender, submission *submission) err
 	share, policy := g.getShare(&sender.Principal), sender.Principal.GetPolicy()
 	share.weight = int64(policy.GetWeight())
 	submission.share, submission.isUrgent, submission.requestID = share, g.isUrgent(events), sender.RequestID
+	submission.timeout, submission.isWithdrawn = sender.Timeout, sender.IsWithdrawn
+	if !submission.isUrgent {
+		submission.priority = sender.Priority
+	}
 	sizeLimit := g.options.MaxQueueSize
 	if !submission.isUrgent { // A flood of these refuses no urgent one.
 		sizeLimit /= 2
 	}
 	if share.submissionSize > 0 && share.submissionSize+submission.size > sizeLimit {
-		g.statistics.RefusalCount++
-		s.countRefusal(share)
+		g.countDrop(share, true)
 		return ErrOverloaded
 	}
 	mayBorrow := sender.MayBorrowRate && !sender.IsLookupOfWrite // It would never repay a debt that it ignores.
@@ -146,7 +170,7 @@ func (g *Gateway) scheduleSubmission(sender *Sender, submission *submission) err
 	if sender.Flow.addCost(g.now, submission.charge.cost) {
 		submission.charge.lane = laneLightSubmissions
 	}
-	if s.canAdmit(share, submission.charge.lane) {
+	if !g.holdIfStalled(submission.priority) && s.canAdmit(share, submission.charge.lane) {
 		g.admitSubmission(submission)
 	} else {
 		waiter := waiter{submission: submission, startTime: g.now, deficit: submission.charge.cost}
@@ -155,22 +179,26 @@ func (g *Gateway) scheduleSubmission(sender *Sender, submission *submission) err
 	return nil
 }
 
-func (s *submission) isOverdue(now time.Duration) bool {
-	wait := now - s.submitTime
-	return wait > maxUrgentSubmissionWait || !s.isUrgent && wait > maxSubmissionWait
+// findWaitError returns ErrWithdrawn or ErrOverloaded for a submission that must no longer wait for its turn.
+func (g *Gateway) findWaitError(s *submission) error {
+	switch wait := g.now - s.submitTime; {
+	case s.isWithdrawn != nil && s.isWithdrawn():
+		return ErrWithdrawn
+	case wait > maxUrgentSubmissionWait, !s.isUrgent && wait > maxSubmissionWait, s.timeout > 0 && wait >= s.timeout,
+		g.shouldShed(s.submitTime, cmp.Or(s.timeout, assumedTimeout), s.priority):
+		return ErrOverloaded
+	default:
+		return nil
+	}
 }
 
-func (g *Gateway) refuseOverdueSubmission(submission *submission) {
-	g.statistics.RefusalCount++
-	g.scheduler.countRefusal(submission.share)
-	g.completeSubmission(submission, multibatch.Reply{}, ErrOverloaded)
+// refuseSubmission takes a result of findWaitError.
+func (g *Gateway) refuseSubmission(submission *submission, err error) {
+	g.countDrop(submission.share, errors.Is(err, ErrOverloaded))
+	g.completeSubmission(submission, multibatch.Reply{}, err)
 }
 
 func (g *Gateway) admitSubmission(submission *submission) {
-	if submission.isOverdue(g.now) {
-		g.refuseOverdueSubmission(submission)
-		return
-	}
 	submission.isAdmitted, submission.turnWait = true, g.now-submission.submitTime
 	g.addCharge(submission.share, submission.charge, submission.turnWait)
 	g.packSubmission(submission)

@@ -50,21 +50,23 @@ func (g *Gateway) sweepClients() {
 	}
 }
 
-// removeStaleWaiters removes closed clients, and refuses the submissions that have waited too long.
-func (g *Gateway) removeStaleWaiters() {
-	var overdue []*submission
+// removeStaleWaiters refuses the submissions that must no longer wait. With includesClients, which costs a cache miss
+// for each, it also removes the stale entries of clients.
+func (g *Gateway) removeStaleWaiters(includesClients bool) {
+	var refused []*submission
+	var reasons []error
 	g.scheduler.removeWaiters(func(waiter waiter) bool {
 		if waiter.client != nil {
-			return waiter.client.state == clientClosed
+			return includesClients && waiter.isStale()
 		}
-		isOverdue := waiter.submission.isOverdue(g.now)
-		if isOverdue {
-			overdue = append(overdue, waiter.submission)
+		err := g.findWaitError(waiter.submission)
+		if err != nil {
+			refused, reasons = append(refused, waiter.submission), append(reasons, err)
 		}
-		return isOverdue
+		return err != nil
 	})
-	for _, submission := range overdue {
-		g.refuseOverdueSubmission(submission)
+	for index, submission := range refused {
+		g.refuseSubmission(submission, reasons[index])
 	}
 }
 
@@ -86,6 +88,7 @@ func (g *Gateway) checkClient(client *Client, credentialGeneration uint64) {
 	g.observePartialRecord(client)
 	client.refusalCount = 0
 	g.resumeClient(client, pauseRefusals)
+	g.scheduleBacklog(client)
 	switch silence := g.now - client.frameTime; {
 	case client.state == clientAwaitingHello && silence >= options.HelloTimeout && client.pauseReasons == 0:
 		g.failClient(client, wire.ClientErrorTimeout, fmt.Sprintf("no hello within %s", options.HelloTimeout))

@@ -44,3 +44,9 @@ func (q *Queue[T]) Pop() T {
 func (q *Queue[T]) RemoveIf(shouldRemove func(T) bool) {
 	q.items = q.items[:q.headIndex+len(slices.DeleteFunc(q.GetItems(), shouldRemove))]
 }
+
+// Truncate keeps the oldest length items.
+func (q *Queue[T]) Truncate(length int) {
+	clear(q.GetItems()[length:])
+	q.items = q.items[:q.headIndex+length]
+}

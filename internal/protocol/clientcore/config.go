@@ -68,8 +68,10 @@ type Group struct {
 	drawFraction func() float64
 	statistics   Statistics
 	frame        []byte
-	directory    directory
-	histories    historyTracker
+	// now is the last time that a driver has reported to a method that transmits.
+	now       time.Duration
+	directory directory
+	histories historyTracker
 }
 
 // NewGroup validates config and returns a Group that draws its jitter from seed.

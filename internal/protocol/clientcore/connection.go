@@ -129,7 +129,7 @@ func (c *Connection) Receive(now time.Duration, data []byte) int {
 // handleFrame returns an error if the connection must close.
 func (c *Connection) handleFrame(now time.Duration, frame wire.ClientFrame) error {
 	s := c.session
-	c.silenceTime = now
+	c.silenceTime, s.group.now = now, now
 	c.countFrame()
 	if c == s.active {
 		c.endPing() // Any frame shows that the gateway is alive.

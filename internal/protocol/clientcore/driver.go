@@ -66,6 +66,9 @@ type Request struct {
 	Tag uint64
 	// Deadline is the time at which the request is abandoned, or 0 for never.
 	Deadline time.Duration
+	Priority wire.Priority
+	// IsOrdered says that no later call may pass this one in a Queue.
+	IsOrdered bool
 }
 
 // Completion reports the end of a request. Every submitted request has exactly one.

@@ -22,7 +22,8 @@ func (c *Connection) handleRefusal(now time.Duration, frame wire.ClientFrame) er
 		return err
 	}
 	if c == s.active {
-		s.progressTime, c.hasServed = now, true
+		s.progressTime, c.hasServed = now, c.hasServed || !refusal.IsOverloaded
+		s.observeRefusal(now, sequence, refusal)
 		if sequence == w.abandonedSequence {
 			w.abandonedSequence = 0
 		}
@@ -36,14 +37,19 @@ func (c *Connection) handleRefusal(now time.Duration, frame wire.ClientFrame) er
 		return nil
 	}
 	request.unansweredCopyCount = max(request.unansweredCopyCount, 1) - 1
-	if refusal.IsForbidden {
+	isShed := refusal.IsOverloaded && refusal.RetryAfter > 0 && request.priority.IsSheddable()
+	switch {
+	case refusal.IsForbidden, isShed && request.unrefusedCopyCount == 0:
 		s.Abandon(sequence, refusal)
-		return nil
-	}
-	s.limitRefusal, w.cursor, w.serialEnd = refusal, min(w.cursor, sequence), w.next
-	if s.resumeTime == 0 {
-		s.resumeTime = now + s.group.addJitter(max(refusal.RetryAfter, minRefusalDelay<<s.refusalCount))
-		incrementUpTo(&s.refusalCount, maxRefusalExponent)
+	case !refusal.IsOverloaded:
+		s.limitRefusal, w.cursor, w.serialEnd = refusal, min(w.cursor, sequence), w.next
+		if s.resumeTime == 0 {
+			s.resumeTime = now + s.group.addJitter(max(refusal.RetryAfter, minRefusalDelay<<s.refusalCount))
+			incrementUpTo(&s.refusalCount, maxRefusalExponent)
+		}
+	case sequence < w.cursor && request.unansweredCopyCount == 0:
+		// The pause lets the refusals of the rest of the pipeline arrive.
+		w.cursor, s.resumeTime = sequence, max(s.resumeTime, now+s.group.addJitter(s.group.config.GapDelay))
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -15,7 +16,8 @@ const (
 
 // CanSubmit reports whether Submit would accept a valid request.
 func (s *Session) CanSubmit() bool {
-	return s.window.next-s.window.lowest < wire.ClientMaxInFlight && !s.isClosing && !s.isFinished
+	return s.window.next-s.window.lowest < wire.ClientMaxInFlight && s.isLoadBelow(wire.ClientMaxInFlight) &&
+		!s.isClosing && !s.isFinished
 }
 
 // Submit gives the request the next sequence, which it returns, and transmits it if the session is
@@ -32,6 +34,7 @@ func (s *Session) Submit(now time.Duration, request Request) (uint64, error) {
 		return 0, ErrWindowFull
 	}
 	s.startWaiting(now)
+	s.group.now, s.congestion.hasSpareSlot = now, false
 	sequence := s.window.add(now, request)
 	s.transmit()
 	return sequence, nil
@@ -98,9 +101,18 @@ func (s *Session) sendRequest(sequence uint64, events []byte) {
 		s.group.statistics.ResendCount++
 	}
 	w.transmittedEnd = max(w.transmittedEnd, sequence+1)
-	s.active.sendFrame(wire.AppendClientRequest(s.getFrameBuffer(), wire.ClientRequest{
-		Sequence: sequence, LowestUnanswered: min(w.lowest, sequence), Events: events,
-	}))
+	request := wire.ClientRequest{Sequence: sequence, LowestUnanswered: min(w.lowest, sequence), Events: events}
+	if w.isPending(sequence) {
+		pending := w.getEntry(sequence)
+		if pending.deadline != NoDeadline {
+			request.Timeout = max(pending.deadline-s.group.now, 1)
+		}
+		// An earlier copy may have been applied, and only this one can fetch its results.
+		if pending.unrefusedCopyCount == 1 || !pending.priority.IsSheddable() {
+			request.Priority = pending.priority
+		}
+	}
+	s.active.sendFrame(wire.AppendClientRequest(s.getFrameBuffer(), request))
 }
 
 // restartTransmission sends the pending requests on a connection that has become active, and restarts their timeouts.
@@ -108,6 +120,7 @@ func (s *Session) restartTransmission(now time.Duration) {
 	s.active.silenceTime, s.progressTime = now, now
 	s.resumeTime, s.retryCount, s.isCloseSent = 0, 0, false
 	s.window.restart(now)
+	s.group.now, s.congestion.abandonedSequences, s.congestion.resumeTime = now, nil, 0
 	s.transmit()
 }
 
@@ -139,6 +152,8 @@ func (s *Session) handleRetryTimeout() {
 	s.retryEnd, s.isCloseSent = w.next, false
 	if w.pendingCount > 0 {
 		s.SendDuplicate(w.lowest, w.getEntry(w.lowest).events)
+	} else {
+		s.congestion.hasSpareSlot = true
 	}
 }
 
@@ -152,6 +167,7 @@ func (s *Session) handleReply(now time.Duration, reply wire.ClientReply) {
 		}
 		w.abandonedSequence = 0
 	}
+	s.congestion.releaseAbandonedSlots(now, reply.Sequence)
 	if !s.window.isPending(reply.Sequence) {
 		s.driver.OnExtraReply(reply)
 		return
@@ -164,6 +180,7 @@ func (s *Session) handleReply(now time.Duration, reply wire.ClientReply) {
 			s.retryCount = 0
 		}
 		s.observeLatency(now, now-s.window.getEntry(reply.Sequence).startTime)
+		s.congestion.observeQueueDelay(now, reply.QueueDelay, s.getLoad())
 		s.completeRequest(reply)
 	case multibatch.StatusGap, multibatch.StatusBusy, multibatch.StatusMalformed:
 		s.handleRetryStatus(now, reply.Sequence, status)
@@ -232,6 +249,9 @@ func (s *Session) failRequest(sequence uint64, reason error) {
 	completion := Completion{
 		Tag: request.tag, Sequence: sequence, Events: request.events,
 		Outcome: s.window.getFailureOutcome(sequence), Err: reason,
+	}
+	if request.unansweredCopyCount > 0 && !errors.Is(reason, ErrInvalidReply) && !s.isFinished {
+		s.congestion.keepAbandonedSlot(sequence, reason)
 	}
 	s.window.remove(sequence, entryAbandoned)
 	s.driver.OnComplete(completion)

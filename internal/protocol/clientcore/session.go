@@ -17,10 +17,11 @@ import (
 
 // Session is one client session. Create it with Group.NewSession.
 type Session struct {
-	group  *Group
-	driver Driver
-	id     uint64
-	window window
+	group      *Group
+	driver     Driver
+	id         uint64
+	window     window
+	congestion congestion
 
 	// active carries the requests, and standby only pings. candidate has no welcome yet. Each may be nil.
 	active, standby, candidate *Connection
@@ -68,7 +69,8 @@ func (g *Group) NewSession(driver Driver, secret [16]byte, gatewayIndex int) *Se
 	firstIndex := int32(gatewayIndex % len(g.directory.entries))
 	return &Session{
 		group: g, driver: driver, secret: secret, gatewayIndex: firstIndex, window: newWindow(),
-		hedging: hedging{probeMargin: minProbeMargin + g.drawDelay(minProbeMargin), recheckTime: NoDeadline},
+		congestion: congestion{windowSize: wire.ClientMaxInFlight},
+		hedging:    hedging{probeMargin: minProbeMargin + g.drawDelay(minProbeMargin), recheckTime: NoDeadline},
 		dialer: dialer{
 			checkTime: NoDeadline, preferredIndex: firstIndex,
 			knownGatewayCount: max(int32(g.config.GatewayCount), g.directory.entries[firstIndex].additionNumber+1),
@@ -153,6 +155,7 @@ func (s *Session) GetNextDeadline() time.Duration {
 
 // Tick runs the timers that are due. An early call has no effect.
 func (s *Session) Tick(now time.Duration) {
+	s.group.now = now
 	if now >= s.window.earliestDeadline {
 		s.abandonOverdueRequests(now)
 	}
@@ -252,16 +255,15 @@ func (s *Session) finish(reason error) {
 }
 
 // isWaiting reports whether the session expects a reply or a close frame.
-func (s *Session) isWaiting() bool { return s.window.pendingCount > 0 || s.isClosing }
+func (s *Session) isWaiting() bool { return s.getLoad() > 0 || s.isClosing }
 
-// startWaiting starts the silence and retry timers unless they are running. The silence of a gateway that has not
-// answered an abandoned request continues.
+// startWaiting starts the silence and retry timers unless they are running.
 func (s *Session) startWaiting(now time.Duration) {
 	if s.isWaiting() {
 		return
 	}
 	s.progressTime = now
-	if s.active != nil && s.window.abandonedSequence == 0 {
+	if s.active != nil {
 		s.active.silenceTime = now
 	}
 }

@@ -1,6 +1,10 @@
 package clientcore
 
-import "time"
+import (
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
 
 type entryState uint8
 
@@ -19,6 +23,7 @@ type entry struct {
 	// startTime is when the request was submitted, or when the current connection became active.
 	startTime time.Duration
 	state     entryState
+	priority  wire.Priority
 	// unansweredCopyCount counts the copies whose reply is still expected on this connection.
 	unansweredCopyCount uint16
 	// unrefusedCopyCount counts the copies on all connections that no gateway has refused.
@@ -76,7 +81,9 @@ func (w *window) add(now time.Duration, request Request) uint64 {
 	if deadline == 0 {
 		deadline = NoDeadline
 	}
-	*w.getEntry(w.next) = entry{events: request.Events, tag: request.Tag, deadline: deadline, startTime: now}
+	*w.getEntry(w.next) = entry{
+		events: request.Events, tag: request.Tag, deadline: deadline, startTime: now, priority: request.Priority,
+	}
 	if w.pendingCount == 0 {
 		w.lowestStartTime = now
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 )
@@ -13,8 +14,8 @@ import (
 //
 //	offset 0  uint32  frame size in bytes, header included
 //	offset 4  uint8   ClientFrameType
-//	offset 5  uint8   code: reply status, error code, hello flags or ping flags; otherwise 0
-//	offset 6  uint16  reserved; a receiver ignores it
+//	offset 5  uint8   code: priority, reply status, error code or flags; otherwise 0
+//	offset 6  uint16  milliseconds: the timeout of a request or the queue delay of a reply; otherwise 0
 const (
 	// ClientFormatVersion is the version of the client protocol that this build implements.
 	ClientFormatVersion = 1
@@ -94,6 +95,18 @@ func SplitClientFrame(data []byte) (ClientFrame, error) {
 
 func appendClientHeader(buffer []byte, size int, frameType ClientFrameType, code uint8) []byte {
 	return binary.LittleEndian.AppendUint64(buffer, uint64(size)|uint64(frameType)<<32|uint64(code)<<40)
+}
+
+// appendTimedClientHeader is appendClientHeader with the field at offset 6.
+func appendTimedClientHeader(
+	buffer []byte, size int, frameType ClientFrameType, code uint8, milliseconds uint16,
+) []byte {
+	return binary.LittleEndian.AppendUint64(buffer,
+		uint64(size)|uint64(frameType)<<32|uint64(code)<<40|uint64(milliseconds)<<48)
+}
+
+func (f ClientFrame) getHeaderDuration() time.Duration {
+	return time.Duration(binary.LittleEndian.Uint16(f[6:])) * time.Millisecond
 }
 
 func (f ClientFrame) getCode() uint8 { return f[5] }

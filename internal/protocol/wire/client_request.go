@@ -3,6 +3,8 @@ package wire
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
+	"time"
 
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 )
@@ -14,6 +16,8 @@ const (
 	ClientReplyHeaderSize = ClientHeaderSize + 16
 	// ClientMaxInFlight bounds Sequence - LowestUnanswered + 1 of a request.
 	ClientMaxInFlight = multibatch.MaxInFlight
+	// maxHeaderDuration is the largest ClientRequest.Timeout and ClientReply.QueueDelay that a frame can hold.
+	maxHeaderDuration = math.MaxUint16 * time.Millisecond
 )
 
 // ClientRequest carries one request of the session that the welcome bound to the connection.
@@ -25,11 +29,19 @@ type ClientRequest struct {
 	LowestUnanswered uint64
 	// Events holds 1 to 64 events of 128 bytes.
 	Events []byte
+	// Timeout is the remaining time of the call, or 0 for none. One above 65.535 s is sent as none.
+	Timeout  time.Duration
+	Priority Priority
 }
 
 // AppendClientRequest appends the frame of request to buffer. It does not validate request.
 func AppendClientRequest(buffer []byte, request ClientRequest) []byte {
-	buffer = appendClientHeader(buffer, ClientRequestHeaderSize+len(request.Events), ClientFrameRequest, 0)
+	var milliseconds uint16
+	if request.Timeout > 0 && request.Timeout <= maxHeaderDuration {
+		milliseconds = uint16((request.Timeout + time.Millisecond - 1) / time.Millisecond)
+	}
+	buffer = appendTimedClientHeader(buffer, ClientRequestHeaderSize+len(request.Events), ClientFrameRequest,
+		uint8(request.Priority), milliseconds)
 	buffer = binary.LittleEndian.AppendUint64(buffer, request.Sequence)
 	buffer = binary.LittleEndian.AppendUint64(buffer, request.LowestUnanswered)
 	return append(buffer, request.Events...)
@@ -51,7 +63,7 @@ func ParseClientRequest(frame ClientFrame) (ClientRequest, error) {
 	}
 	return ClientRequest{
 		Sequence: sequence, LowestUnanswered: lowest,
-		Events: frame[ClientRequestHeaderSize:],
+		Events: frame[ClientRequestHeaderSize:], Timeout: frame.getHeaderDuration(), Priority: frame.GetPriority(),
 	}, nil
 }
 
@@ -64,11 +76,14 @@ type ClientReply struct {
 	Checksum uint64
 	// Results holds one 32-byte result per event if the request was applied, and is empty otherwise.
 	Results []byte
+	// QueueDelay is for how long requests like this one now wait in the gateway.
+	QueueDelay time.Duration
 }
 
 // AppendClientReply appends the frame of reply to buffer.
 func AppendClientReply(buffer []byte, reply ClientReply) []byte {
-	buffer = appendClientHeader(buffer, ClientReplyHeaderSize+len(reply.Results), ClientFrameReply, reply.Status)
+	buffer = appendTimedClientHeader(buffer, ClientReplyHeaderSize+len(reply.Results), ClientFrameReply, reply.Status,
+		uint16(min(reply.QueueDelay, maxHeaderDuration)/time.Millisecond))
 	buffer = binary.LittleEndian.AppendUint64(buffer, reply.Sequence)
 	buffer = binary.LittleEndian.AppendUint64(buffer, reply.Checksum)
 	return append(buffer, reply.Results...)
@@ -83,9 +98,10 @@ func ParseClientReply(frame ClientFrame) (ClientReply, error) {
 			ErrClientFrame, len(frame), ClientReplyHeaderSize, multibatch.MaxEventCount, multibatch.ResultSize)
 	}
 	return ClientReply{
-		Sequence: binary.LittleEndian.Uint64(frame[8:]),
-		Status:   frame.getCode(),
-		Checksum: binary.LittleEndian.Uint64(frame[16:]),
-		Results:  frame[ClientReplyHeaderSize:],
+		Sequence:   binary.LittleEndian.Uint64(frame[8:]),
+		Status:     frame.getCode(),
+		Checksum:   binary.LittleEndian.Uint64(frame[16:]),
+		Results:    frame[ClientReplyHeaderSize:],
+		QueueDelay: frame.getHeaderDuration(),
 	}, nil
 }

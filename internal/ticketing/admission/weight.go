@@ -6,6 +6,7 @@ import (
 	"bytes"
 
 	"github.com/palomar-seats/packlog"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -35,21 +36,21 @@ func New() packlog.Admission {
 	}
 }
 
-// isUrgent reports whether a request confirms, extends or releases holds, and begins none.
-func isUrgent(eventBytes []byte) (changesHold bool) {
-	events := eventview.ViewEvents(eventBytes)
-	for index := range events {
-		if events[index].Operation.IsHold() {
-			return false
-		}
-		operation := events[index].Operation.GetSeatOperation()
-		changesHold = changesHold || operation == reservation.OperationConfirm ||
-			operation == reservation.OperationExtend || operation == reservation.OperationRelease
+func isUrgent(eventBytes []byte) bool { return eventview.IsUrgent(eventview.ViewEvents(eventBytes)) }
+
+// GetPriority returns the priority that package client gives a request whose caller waits for it.
+func GetPriority(events []reservation.Event) wire.Priority {
+	switch {
+	case eventview.IsUrgent(events):
+		return wire.PriorityUrgent
+	case eventview.IsLookup(events):
+		return wire.PriorityLow
+	default:
+		return wire.PriorityNormal
 	}
-	return changesHold
 }
 
-// isUrgentHTTP reports whether the path or the body names such an operation.
+// isUrgentHTTP reports whether the path or the body names an urgent operation.
 func isUrgentHTTP(start []byte) bool {
 	return bytes.Contains(start, []byte("confirm")) || bytes.Contains(start, []byte("release")) ||
 		bytes.Contains(start, []byte("extend"))

@@ -10,7 +10,7 @@ func TestWholeReservationHasTheUrgencyOfItsSeats(t *testing.T) {
 	for operation, expected := range map[reservation.Operation]bool{
 		reservation.OperationConfirmReservation: true,
 		reservation.OperationExtendReservation:  true,
-		reservation.OperationReleaseReservation: false,
+		reservation.OperationReleaseReservation: true,
 		reservation.OperationRefundReservation:  false,
 	} {
 		if isUrgent := IsUrgent([]reservation.Event{{Operation: operation}}); isUrgent != expected {
