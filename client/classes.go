@@ -14,6 +14,8 @@ type SaleSettings struct {
 	Allocations []Allocation            `json:"allocations,omitempty"`
 	PriceLevels []reservation.ClassName `json:"price_levels,omitempty"`
 	reservation.LimitScope
+	// RequiresCustomerID says that the show has a customer limit, and refuses holds without a customer ID.
+	RequiresCustomerID bool `json:"requires_customer_id,omitempty"`
 }
 
 // SetAllocationState opens, pauses or closes the sale of an allocation. It needs the admin role.
@@ -48,7 +50,7 @@ func (o Operations) GetSaleSettings(ctx context.Context, show uint32) (SaleSetti
 	if err != nil {
 		return SaleSettings{}, err
 	}
-	settings := SaleSettings{LimitScope: counts.LimitScope}
+	settings := SaleSettings{LimitScope: counts.LimitScope, RequiresCustomerID: counts.RequiresCustomerID}
 	for _, result := range results[1:] {
 		settings.Allocations = append(settings.Allocations, Allocation{
 			Name: reservation.ClassName(*result.GetPayload()), SaleState: reservation.SaleState(result.Quantity),

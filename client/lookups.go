@@ -119,7 +119,8 @@ func (o Operations) ResolveSection(ctx context.Context, show uint32, name string
 	return o.resolveLabel(ctx, reservation.NewResolveSectionLabel(show, label))
 }
 
-// ResolveSeat returns the index of the seat with this row and seat name.
+// ResolveSeat returns the index of the seat with this row and seat name. If a rejection of it or of
+// ResolveSection ends a purchase, call [Operations.VoidPayments].
 func (o Operations) ResolveSeat(ctx context.Context, show, section uint32, row, seat string) (uint32, error) {
 	label, err := reservation.NewSeatLabel(row, seat)
 	if err != nil {

@@ -234,7 +234,11 @@ Each entry records one problem as it stood then: the options, the measurements a
 [ended holds](2010-ended-holds.md),
 [their memory in a long sale](3063-memory-of-a-long-sale.md),
 [their limit](2261-ended-holds-at-their-limit.md),
-[final rejections](8300-final-rejections.md)
+[final rejections](8300-final-rejections.md),
+[second payments](10040-second-payments.md),
+[voids](10041-voids.md),
+[pools in a search](10042-pools-in-a-show-search.md),
+[anonymous holds](10043-anonymous-holds.md)
 
 ## Access
 

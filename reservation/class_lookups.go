@@ -2,8 +2,8 @@ package reservation
 
 import "encoding/binary"
 
-// SaleSettings is the result of OperationLookupSaleSettings: Result.Quantity is 1 for CountsTransfers, and the
-// other fields are 32-bit payload words.
+// SaleSettings is the result of OperationLookupSaleSettings: Result.Quantity is 1 for CountsTransfers,
+// Result.State is 1 for RequiresCustomerID, and the other fields are 32-bit payload words.
 type SaleSettings struct {
 	// AllocationCount includes PublicAllocation.
 	AllocationCount uint32
@@ -11,6 +11,8 @@ type SaleSettings struct {
 	LimitScope
 	// ClassifiedSectionCount counts the sections in which a class was ever set.
 	ClassifiedSectionCount uint32
+	// RequiresCustomerID says that the show has a customer limit, and refuses holds without a customer ID.
+	RequiresCustomerID bool
 }
 
 // NewLookupSaleSettings reads a show's limit scope and its numbers of class names; see [Result.GetSaleSettings].
@@ -25,6 +27,9 @@ func (settings SaleSettings) EncodeResult() Result {
 	if settings.CountsTransfers {
 		result.Quantity = 1
 	}
+	if settings.RequiresCustomerID {
+		result.State = 1
+	}
 	return result
 }
 
@@ -33,7 +38,7 @@ func (result *Result) GetSaleSettings() SaleSettings {
 	return SaleSettings{
 		AllocationCount: result.getWord(0), PriceLevelCount: result.getWord(1),
 		LimitScope:             LimitScope{Group: result.getWord(2), CountsTransfers: result.Quantity != 0},
-		ClassifiedSectionCount: result.getWord(3),
+		ClassifiedSectionCount: result.getWord(3), RequiresCustomerID: result.State != 0,
 	}
 }
 

@@ -54,9 +54,28 @@ func NewHoldBestAvailableInSections(
 	return events
 }
 
-// NewConfirm sells seats that the reservation holds.
+// NewConfirm sells seats that the reservation holds. With an operation ID, it gets StatusAlreadyConfirmed if another ID
+// has sold one of them.
 func NewConfirm(seats Seats, reservationID ID) Event {
 	return newSeatsEvent(OperationConfirm, seats, reservationID)
+}
+
+// NewVoid records that a confirmation with an operation ID was rejected before it was sent, for example because a label
+// did not resolve. It uses only the operation, the show, the reservation ID and the operation ID of event.
+//
+// StatusReservationEnded means that no confirmation or purchase with that ID applies within the next hour, whatever its
+// seats. StatusOperationIDConflict means that one has applied.
+func NewVoid(event Event) Event {
+	return Event{
+		Operation: event.Operation.GetSeatOperation(), Flags: FlagVoid, Show: event.Show,
+		ReservationID: event.ReservationID, OperationID: event.OperationID,
+	}
+}
+
+// IsVoid reports whether the event has FlagVoid; see [NewVoid].
+func (event *Event) IsVoid() bool {
+	return event.Flags&FlagVoid != 0 && event.Operation.TakesOperationID() && !event.Operation.IsWholeReservation() &&
+		!event.OperationID.IsZero()
 }
 
 // NewRelease frees seats that the reservation holds, and removes its expired holds of the seats.
@@ -118,9 +137,9 @@ func NewLookupShow(show uint32) Event { return Event{Operation: OperationLookupS
 func NewScanSeats(seats Seats) Event { return newSeatsEvent(OperationScanSeats, seats, ID{}) }
 
 // NewCreateShow creates a show with an open sale (see FlagPaused). customerLimit (Event.Value)
-// limits the held plus sold seats of one customer; 0 is unlimited. Event.TimeoutSeconds is the
-// initial hold limit. If the show exists, nothing changes: the status is StatusRepeated if it has these
-// settings, and otherwise StatusShowConflict.
+// limits the held plus sold seats of one customer; 0 is unlimited. With a limit, each hold needs a customer ID (see
+// FlagAllowAnonymous). Event.TimeoutSeconds is the initial hold limit. If the show exists, nothing changes: the status
+// is StatusRepeated if it has these settings, and otherwise StatusShowConflict.
 func NewCreateShow(show, customerLimit uint32) Event {
 	return Event{Operation: OperationCreateShow, Show: show, Value: customerLimit}
 }
@@ -160,6 +179,18 @@ func NewSetSaleState(show uint32, state SaleState) Event {
 // unlimited show accepts a limit only while it has no held or sold seat.
 func NewSetCustomerLimit(show, customerLimit uint32) Event {
 	return Event{Operation: OperationSetCustomerLimit, Show: show, Value: customerLimit}
+}
+
+// WithAnonymousHolds returns an event of [NewCreateShow] or [NewSetCustomerLimit] that says whether the show accepts
+// holds without a customer ID while it has a customer limit. A new show does not.
+func (event Event) WithAnonymousHolds(areAllowed bool) Event {
+	event.Flags &^= FlagAllowAnonymous | FlagRequireCustomerID
+	if areAllowed {
+		event.Flags |= FlagAllowAnonymous
+	} else if event.Operation != OperationCreateShow {
+		event.Flags |= FlagRequireCustomerID
+	}
+	return event
 }
 
 // NewSetHoldLimit changes the longest lifetime of a show's holds, including extensions

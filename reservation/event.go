@@ -21,8 +21,8 @@ type Event struct {
 	Value         uint32
 	ReservationID ID // Offset 24.
 	// CustomerID is the customer of a hold, or the recipient of a transfer. The zero ID makes the
-	// reservation a customer of its own. In the other sales operations it is optional: unless it
-	// is zero, it must be the reservation's. Offset 40.
+	// reservation a customer of its own; see FlagAllowAnonymous. In the other sales operations it is
+	// optional: unless it is zero, it must be the reservation's. Offset 40.
 	CustomerID ID
 	// UserData is opaque. A hold stores it with each seat; a confirmation or a transfer
 	// replaces it unless it is all zero. Offset 56.
@@ -83,11 +83,23 @@ const (
 	FlagClass
 	// FlagOneShow restricts an operation on a whole reservation to Event.Show.
 	FlagOneShow
-	// FlagExpiredOnly restricts OperationReleaseReservation to expired holds. No other operation accepts it.
+	// FlagExpiredOnly restricts OperationReleaseReservation to expired holds.
 	FlagExpiredOnly
 
 	// KnownFlags is the union of the flags that every operation accepts.
 	KnownFlags = FlagLinked | FlagPaused | FlagGapBefore | FlagAccessible | FlagExclusiveLine | FlagClass | FlagOneShow
+)
+
+// These flags reuse the bits of flags that their operations do not have.
+const (
+	// FlagAllowAnonymous makes the show of OperationCreateShow or OperationSetCustomerLimit accept holds without a
+	// customer ID while it has a customer limit. Each such reservation then has a limit of its own.
+	FlagAllowAnonymous = FlagGapBefore
+	// FlagRequireCustomerID makes OperationSetCustomerLimit revert FlagAllowAnonymous. Without either flag, the show
+	// keeps its setting.
+	FlagRequireCustomerID = FlagExpiredOnly
+	// FlagVoid is valid in an operation on named seats that has an operation ID; see [NewVoid].
+	FlagVoid = FlagExpiredOnly
 )
 
 // LinkEvents makes events one all-or-nothing chain and returns the same slice.

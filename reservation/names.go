@@ -164,6 +164,7 @@ var statusNames = nameTable{
 	StatusChannelMismatch:        "channel_mismatch",
 	StatusReservationIDTooOld:    "reservation_id_too_old",
 	StatusHeldSeatLimitExceeded:  "held_seat_limit_exceeded",
+	StatusCustomerIDRequired:     "customer_id_required",
 }
 
 // String returns the snake_case name of the status, or its number if it is undefined.

@@ -27,6 +27,9 @@ const (
 // reports it as that operation. [Result.GetSection] and Result.Seat locate the seats, and a retry returns the same
 // ones with StatusRepeated.
 //
+// If no seated section has them, it holds tickets of the first pool, by section ID, that has enough of the selected
+// class. Result.Seat is then the lowest ticket number of a range that the reservation has never had.
+//
 // If no section has the seats, the status is StatusTemporarilyHeld if that is true of one section, or else
 // StatusNoAdjacentSeats if that is true of one, or else StatusSoldOut.
 func NewHoldInShow(show uint32, quantity uint16, reservationID, customerID ID, timeoutSeconds uint32) Event {
@@ -70,7 +73,7 @@ func (event *Event) GetPriceLevelDigest() (digest ID, isSet bool) {
 }
 
 // WithSectionRange returns a hold in a show that searches only the section IDs from first to last, inclusive. If none
-// is a seated section, the status is StatusSectionNotFound.
+// is a section, the status is StatusSectionNotFound.
 func (event Event) WithSectionRange(first, last uint32) Event {
 	binary.LittleEndian.PutUint64(event.Reserved[:], uint64(last)<<32|uint64(first))
 	event.addSearchBit(SearchSectionRange)

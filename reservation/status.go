@@ -81,6 +81,7 @@ const (
 	StatusChannelMismatch
 	StatusReservationIDTooOld
 	StatusHeldSeatLimitExceeded
+	StatusCustomerIDRequired
 )
 
 // StatusHoldSuspended means that a long outage of the cluster may have ended the hold. It can only be released,
@@ -112,7 +113,7 @@ var statusDescriptions = [256]string{
 	StatusPermissionDenied:       "the operation needs the administrator role",
 	StatusLinkedChainOpen:        "the last event of the request has the linked flag",
 	StatusShowNotFound:           "the show does not exist",
-	StatusSectionNotFound:        "the section does not exist, or a hold in a show selects no seated section",
+	StatusSectionNotFound:        "the section does not exist, or a hold in a show selects no section",
 	StatusSeatNotFound:           "a seat index is outside the section",
 	StatusWrongSectionKind:       "the operation needs a seated section and the section is a pool, or the reverse",
 	StatusLabelNotFound:          "the label does not exist",
@@ -135,7 +136,7 @@ var statusDescriptions = [256]string{
 	StatusNotOwner:               "a seat belongs to another reservation",
 	StatusHoldExpired:            "the hold has expired",
 	StatusHoldSuspended:          "a long outage may have ended the hold, so it can only be released",
-	StatusAlreadyConfirmed:       "a seat is sold, and the operation needs a hold or has other user data",
+	StatusAlreadyConfirmed:       "a seat is sold, and the operation needs a hold or is another payment",
 	StatusNotConfirmed:           "a seat is only held, and the operation needs a sale",
 	StatusExtensionLimitExceeded: "the hold would last longer than the show's hold limit",
 	StatusReservationConflict:    "the reservation has some of the seats, or the order line, from a different event",
@@ -149,6 +150,7 @@ var statusDescriptions = [256]string{
 	StatusReservationEnded:       "this hold, or the whole reservation, has ended, or this call was rejected before",
 	StatusReservationIDTooOld:    "the reservation may have ended; start it again with a new ID",
 	StatusHeldSeatLimitExceeded:  "the credential would hold more seats than its max_held_seats",
+	StatusCustomerIDRequired:     "the show has a customer limit, so a hold needs a customer ID",
 	StatusAlreadyApplied:         "an earlier request has applied this event with its operation ID",
 	StatusOperationIDRequired:    "the reservation has done this before; to do it again, set an operation ID",
 	StatusOperationIDConflict:    "the reservation has used the operation ID with other arguments",

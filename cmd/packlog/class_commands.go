@@ -151,6 +151,9 @@ func formatSaleSettings(settings client.SaleSettings) string {
 	if len(settings.PriceLevels) > 0 {
 		fmt.Fprintf(&text, "\nPrice levels: %q", settings.PriceLevels)
 	}
+	if settings.RequiresCustomerID {
+		text.WriteString("\nEach hold needs a customer ID")
+	}
 	if settings.LimitScope != (reservation.LimitScope{}) {
 		fmt.Fprintf(&text, "\nLimit group %d, transfers counted: %t", settings.Group, settings.CountsTransfers)
 	}

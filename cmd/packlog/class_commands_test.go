@@ -17,7 +17,7 @@ func TestPresaleFromAManifest(t *testing.T) {
 		t.Helper()
 		const header = "section,row,first_seat,last_seat,capacity,allocation,price_level,accessible\n"
 		require.NoError(t, os.WriteFile(path, []byte(header+lines), 0o600))
-		s.expect(expectedCode, "import --show 2 --customer-limit 8 "+flags+path, parts...)
+		s.expect(expectedCode, "import --show 2 --customer-limit 8 --allow-anonymous "+flags+path, parts...)
 	}
 	importLines(0, "Stalls,A,1,2,,presale,Gold,yes\nStalls,B,1,4,,,Gold,\nCircle,A,1,4,,presale,Silver,\n"+
 		"Pit,,,,70,Public,Standing,\nPit,,,,30,presale,Standing,\n")

@@ -206,6 +206,7 @@ func runOnCluster[T any](f *importFlags, command *cobra.Command, parsed *seatimp
 	return run(command.Context(), connection, parsed, seatimport.ImportOptions{
 		Show: *f.show.event.Show, IsPaused: f.isPaused, Unblocks: f.unblocks, Overwrites: f.overwrites,
 		CustomerLimit: f.show.event.CustomerLimit, HoldLimitSeconds: f.show.event.HoldLimitSeconds,
+		AllowsAnonymous: f.show.event.AllowsAnonymous,
 		ReportProgress: func(step string, doneCount, totalCount int) {
 			if time.Since(lastReportTime) >= importProgressInterval {
 				lastReportTime = time.Now()

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"strconv"
@@ -81,7 +82,20 @@ func newSaleStateCommand(name, summary string, state reservation.SaleState) *cob
 func addLimitFlags(command *cobra.Command, event *jsonapi.Event) {
 	addNumberFlag(command, &event.CustomerLimit, "customer-limit",
 		"largest `number` of held plus sold seats per customer; 0 is unlimited")
+	command.Flags().BoolFunc("allow-anonymous",
+		"with --customer-limit: accept holds without a customer ID, each with its own limit; =false reverts it",
+		func(text string) error {
+			isAllowed, err := strconv.ParseBool(text)
+			event.AllowsAnonymous = &isAllowed
+			return err
+		})
 	addSecondsFlag(command, &event.HoldLimitSeconds, "hold-limit", "longest `duration` of a hold, extensions included")
+	command.PreRunE = func(*cobra.Command, []string) error {
+		if event.AllowsAnonymous != nil && event.CustomerLimit == nil {
+			return errors.New("--allow-anonymous needs --customer-limit")
+		}
+		return nil
+	}
 }
 
 func newSaleLimitsCommand() *cobra.Command {
@@ -99,7 +113,7 @@ func newSaleLimitsCommand() *cobra.Command {
 		var events []jsonapi.Event
 		if limit := flags.event.CustomerLimit; limit != nil {
 			events = append(events, jsonapi.Event{Operation: reservation.OperationSetCustomerLimit,
-				Show: flags.event.Show, CustomerLimit: limit})
+				Show: flags.event.Show, CustomerLimit: limit, AllowsAnonymous: flags.event.AllowsAnonymous})
 		}
 		if limit := flags.event.HoldLimitSeconds; limit != nil {
 			events = append(events, jsonapi.Event{Operation: reservation.OperationSetHoldLimit, Show: flags.event.Show,

@@ -13,6 +13,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/commands"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/testsupport/fakecluster"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 // userShell runs command lines in process against one gateway.
@@ -77,6 +78,16 @@ func TestUserCommandsRunASale(t *testing.T) {
 	s.expect(0, "refund --reservation GIFT", "B-3 to B-4 free")
 }
 
+func TestConfirmationWithAnUnknownLabelStaysRejected(t *testing.T) {
+	s, path := newUserShell(t, fakecluster.GatewayOptions{}), filepath.Join(t.TempDir(), "venue.csv")
+	const seats = " ORDER --show 1 --section Box --row A --seat 1"
+	s.expect(exitCodeRejected, "confirm --operation-id GIFT"+seats, "label_not_found")
+	require.NoError(t, os.WriteFile(path, []byte("section,row,seat\nBox,A,1\n"), 0o600))
+	s.expect(0, "import --show 1 "+path)
+	s.expect(0, "hold"+seats)
+	s.expect(exitCodeRejected, "confirm --operation-id GIFT"+seats, "reservation_ended")
+}
+
 func TestAdminCommands(t *testing.T) {
 	s := newUserShell(t, fakecluster.GatewayOptions{})
 	s.expect(0, "inventory create-show --show 2 --customer-limit 2 --paused")
@@ -88,6 +99,10 @@ func TestAdminCommands(t *testing.T) {
 	s.expect(0, "inventory unblock --show 2 --section-id 0 --seat-index 2")
 	s.expect(exitCodeRejected, "hold --show 2 --section-id 0", "sale_paused")
 	s.expect(0, "sale open --show 2")
+	s.expect(exitCodeRejected, "hold --show 2 --section-id 0", "customer_id_required")
+	s.expect(0, "lookup --show 2", "Each hold needs a customer ID")
+	s.expect(1, "sale set-limits --show 2 --hold-limit 5m --allow-anonymous", "needs --customer-limit")
+	s.expect(0, "sale set-limits --show 2 --customer-limit 2 --allow-anonymous")
 	s.expect(exitCodeRejected, "hold --show 2 --section-id 0 --quantity 3", "customer_limit_exceeded")
 	s.expect(0, "sale set-limits --show 2 --customer-limit 3 --hold-limit 5m")
 	s.expect(0, "hold --show 2 --section-id 0 --quantity 3", "#2 to #4")

@@ -130,7 +130,7 @@ func (c testCluster) importShow(show uint32, manifest string) {
 	require.NoError(c.t, err)
 	defer importer.Close()
 	_, err = importer.ImportManifest(c.t.Context(), show, strings.NewReader(manifest),
-		url.Values{"customer_limit": {"8"}})
+		url.Values{"customer_limit": {"8"}, "allow_anonymous": {"true"}})
 	require.NoError(c.t, err)
 }
 

@@ -158,6 +158,8 @@ func (c *checker) compareNames(change client.Change, credentials ...string) {
 	var allocation, level string
 	if change.Event.Section >= firstVenueSection {
 		allocation, level = "public", getPriceLevel(change.Event.Section, change.Event.Seat).String()
+	} else if change.Event.Section == markerSection {
+		allocation = "public"
 	}
 	if c.isBeforeUpgrade(change) {
 		credentials = append(slices.Clone(credentials), "")

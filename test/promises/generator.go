@@ -19,7 +19,8 @@ type generator struct {
 	isEventLog bool
 	// maxEventCount is the number of events that a request can have before addMarker.
 	maxEventCount int
-	// usesOldRules omits the events whose rules have changed since the previous release.
+	// usesOldRules omits the events whose rules have changed since the previous release: voids, and confirmations
+	// and transfers with an operation ID.
 	usesOldRules bool
 }
 
@@ -95,8 +96,6 @@ func (g *generator) drawEvent() reservation.Event {
 	switch {
 	case seats.Seat >= seatCount*3/4: // These holds are left to expire.
 		return reservation.NewLookup(g.show, seatedSection, seats.Seat)
-	case g.usesOldRules && (choice < 55 || choice >= 67 && choice < 81):
-		return reservation.NewConfirm(seats, *owner)
 	case choice < 55:
 		return reservation.NewHold(seats, *owner, customerID, timeoutSeconds).WithAttempt(uint32(choice % 3))
 	case choice < 67:

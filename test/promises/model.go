@@ -63,6 +63,7 @@ type model struct {
 	// mayBeRedelivery is the result of useImplicitIdentity for the current event.
 	mayBeRedelivery       bool
 	rejectedConfirmations map[confirmationKey]bool
+	voidedPayments        map[operationKey]bool
 	// orders and ranks, by section ID, are those of the venue.
 	orders map[reservation.ID]venueOrder
 	ranks  [firstVenueSection + venueSectionCount]uint32
@@ -76,6 +77,7 @@ type reservationHistory struct {
 	isEnded        bool   // By a refund or a transfer.
 	isReceived     bool   // Its tickets come from a transfer.
 	hasTransferred bool
+	isPaid         bool // A confirmation with an operation ID has sold its tickets, or repeated their sale.
 	// Whether it has had a refund outside an exchange, and one in an exchange.
 	wasRefunded, wasExchanged bool
 	// Whether a hold was released or replaced, and whether a whole release with an operation ID has ended it.
@@ -87,7 +89,7 @@ const expiredRetentionSeconds = 3600
 func newModel() *model {
 	return &model{tickets: map[seatKey]ticket{}, histories: map[reservation.ID]reservationHistory{},
 		operations: map[operationKey]appliedOperation{}, orders: map[reservation.ID]venueOrder{},
-		rejectedConfirmations: map[confirmationKey]bool{}}
+		rejectedConfirmations: map[confirmationKey]bool{}, voidedPayments: map[operationKey]bool{}}
 }
 
 func (m *model) getHistory(id reservation.ID) reservationHistory {
@@ -174,6 +176,8 @@ func (m *model) executeEvent(event reservation.Event) expectation {
 	switch {
 	case !event.Operation.IsValid():
 		return expectRejection(reservation.StatusInvalidOperation)
+	case event.IsVoid():
+		return expectRejection(reservation.StatusReservationEnded)
 	case event.Section == seatedSection && event.Seat >= seatCount:
 		return expectRejection(reservation.StatusSeatNotFound)
 	case event.Operation == reservation.OperationLookup:
@@ -251,10 +255,10 @@ func (m *model) executeOwnerEvent(event reservation.Event, current ticket) expec
 		return expectRejection(reservation.StatusReservationConflict)
 	case m.isAmbiguous(event, isSold):
 		return expectRejection(reservation.StatusOperationIDRequired)
-	case operation == reservation.OperationHold, operation == reservation.OperationConfirm && isSold:
+	case operation == reservation.OperationHold:
 		return expectSuccess(reservation.StatusRepeated, event, current)
 	case operation == reservation.OperationConfirm:
-		return m.setTickets(event, ticket{state: reservation.SeatSold, owner: current.owner})
+		return m.executeConfirmation(event, current)
 	case operation == reservation.OperationExtend && !isSold:
 		if m.getExpiry(event) <= current.expiresAt {
 			return expectSuccess(reservation.StatusRepeated, event, current)
@@ -274,6 +278,20 @@ func (m *model) executeOwnerEvent(event reservation.Event, current ticket) expec
 		return expectRejection(reservation.StatusAlreadyConfirmed)
 	}
 	return expectRejection(reservation.StatusNotConfirmed)
+}
+
+func (m *model) executeConfirmation(event reservation.Event, current ticket) expectation {
+	if history := m.getHistory(current.owner); hasOperationID(event) {
+		if history.isPaid || history.isReceived {
+			return expectRejection(reservation.StatusAlreadyConfirmed)
+		}
+		history.isPaid = true
+		m.chainHistories[current.owner] = history
+	}
+	if current.state == reservation.SeatSold {
+		return expectSuccess(reservation.StatusRepeated, event, current)
+	}
+	return m.setTickets(event, ticket{state: reservation.SeatSold, owner: current.owner})
 }
 
 func (m *model) isExchange(id reservation.ID) bool {
@@ -302,7 +320,7 @@ func (m *model) isAmbiguous(event reservation.Event, isSold bool) bool {
 func (m *model) endSale(event reservation.Event) {
 	id := event.ReservationID
 	history := m.getHistory(id)
-	history.isEnded, history.isReceived = true, false
+	history.isEnded, history.isReceived, history.isPaid = true, false, false
 	history.hasTransferred = history.hasTransferred || event.Operation == reservation.OperationTransfer
 	if event.Operation == reservation.OperationRefund {
 		m.chainRefunds[id] = true

@@ -51,12 +51,15 @@ func (m *model) describeConfirmation(event reservation.Event) confirmationKey {
 
 // wasRejected reports whether event has got a status that voids a payment with an operation ID.
 func (m *model) wasRejected(event reservation.Event) bool {
-	return m.rejectedConfirmations[m.describeConfirmation(event)]
+	key := m.describeConfirmation(event)
+	return m.rejectedConfirmations[key] || key != confirmationKey{} && m.voidedPayments[makeOperationKey(event)]
 }
 
 // updateRejections takes an event of the current chain with the status of its final result, after any rollback.
 func (m *model) updateRejections(event reservation.Event, status reservation.Status) {
-	if key := m.describeConfirmation(event); key != (confirmationKey{}) && !status.IsSuccess() &&
+	if event.IsVoid() {
+		m.voidedPayments[makeOperationKey(event)] = true
+	} else if key := m.describeConfirmation(event); key != (confirmationKey{}) && !status.IsSuccess() &&
 		status != reservation.StatusAlreadyApplied && status != reservation.StatusOperationIDRequired {
 		m.rejectedConfirmations[key] = true
 	}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/palomar-seats/packlog/reservation"
@@ -19,11 +20,26 @@ func (g *generator) drawSale() []reservation.Event {
 		if g.IntN(2) == 0 {
 			events[index] = convertToWholeReservation(events[index])
 		}
-		if events[index].Operation.TakesOperationID() {
+		hasNewRules := isConfirmation(events[index]) || events[index].Operation == reservation.OperationTransfer
+		if events[index].Operation.TakesOperationID() && (!hasNewRules || !g.usesOldRules) {
 			events[index].OperationID[0] = byte(g.IntN(3))
 		}
 	}
+	if len(events) == 1 && isConfirmation(events[0]) && hasOperationID(events[0]) {
+		return g.drawPayments(events[0])
+	}
 	return reservation.LinkEvents(events)
+}
+
+// drawPayments returns the confirmation alone, after its void, or before a second payment for its order.
+func (g *generator) drawPayments(confirmation reservation.Event) []reservation.Event {
+	switch g.IntN(4) {
+	case 0:
+		return []reservation.Event{reservation.NewVoid(confirmation), confirmation}
+	case 1:
+		return []reservation.Event{confirmation, confirmation.WithOperationID(reservation.ID{3})}
+	}
+	return []reservation.Event{confirmation}
 }
 
 func convertToWholeReservation(event reservation.Event) reservation.Event {
@@ -69,7 +85,9 @@ func (w *workload) runRedeliverer(ctx context.Context, events *generator) {
 		session.Close()
 		if len(w.endpoints.Load().httpURLs) > 0 {
 			for range 4 {
-				w.addRequest(caller.postRequest(ctx, "", drawRequest(), false))
+				// A void has no JSON form, so these requests meet only those of the sessions.
+				drawn := slices.DeleteFunc(drawRequest(), func(event reservation.Event) bool { return event.IsVoid() })
+				w.addRequest(caller.postRequest(ctx, "", drawn, false))
 			}
 		}
 	}

@@ -7,7 +7,7 @@ import (
 )
 
 // rulesVersion is that of the model. Before it starts, the workload has only the events whose rules it did not change.
-const rulesVersion = 5
+const rulesVersion = 6
 
 // mixedVersionFaults are those that need no feature of this build.
 var mixedVersionFaults = []string{"kill_primary", "kill_all", "reboot_all", "pause_primary", "isolate_primary",

@@ -57,7 +57,7 @@ func (w *workload) getVenueShow() uint32 { return w.show - 3 }
 
 func createVenue(ctx context.Context, admin *client.Client, show uint32) error {
 	events := []reservation.Event{reservation.NewCreateShow(show, 0),
-		reservation.NewCreatePool(show, markerSection, 1024)}
+		reservation.NewCreatePool(show, markerSection, 1024), newMarkerClass(show)}
 	for section := uint32(firstVenueSection); section < firstVenueSection+venueSectionCount; section++ {
 		label, _ := reservation.NewSectionLabel(getSectionLabel(section)) // The text is valid.
 		events = append(events, reservation.NewCreateSection(show, section, venueSeatCount),
@@ -76,6 +76,12 @@ func createVenue(ctx context.Context, admin *client.Client, show uint32) error {
 		}
 	}
 	return nil
+}
+
+// newMarkerClass makes the markers of a show accessible, so that no hold_in_show takes one.
+func newMarkerClass(show uint32) reservation.Event {
+	return reservation.NewSetSeatClass(reservation.Seats{Show: show, Section: markerSection, Quantity: 1},
+		reservation.Class{IsAccessible: true}, true)
 }
 
 func newRanking(show, section, rank uint32) reservation.Event {

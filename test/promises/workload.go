@@ -181,9 +181,7 @@ func startWorkload(ctx context.Context, settings options, target *endpoints) (*w
 		}
 	}
 	for _, events := range []*generator{w.newGenerator(), w.newGenerator()} {
-		if w.isEventLog || !events.usesOldRules {
-			w.load.Go(func() { w.runRedeliverer(ctx, events) })
-		}
+		w.load.Go(func() { w.runRedeliverer(ctx, events) })
 		if !w.isEventLog {
 			w.load.Go(func() { w.readSeatMaps(ctx) })
 		}
@@ -200,7 +198,7 @@ func (w *workload) startVenueLoad() {
 	w.load.Go(func() { w.readReplicaState(w.loadContext, events) })
 }
 
-// openVenue adds the venue to a run that has begun without it.
+// openVenue adds the venue, and payments with operation IDs, to a run that has begun without them.
 func (w *workload) openVenue(ctx context.Context) error {
 	admin, err := client.Connect(ctx, w.getClientConfig())
 	if err != nil {
@@ -209,6 +207,9 @@ func (w *workload) openVenue(ctx context.Context) error {
 	defer admin.Close()
 	if err = createVenue(ctx, admin, w.getVenueShow()); err == nil {
 		w.startVenueLoad()
+		events := w.newGenerator()
+		events.usesOldRules = false
+		w.load.Go(func() { w.runRedeliverer(w.loadContext, events) })
 	}
 	return err
 }
@@ -245,7 +246,7 @@ func (w *workload) prepareApplication(ctx context.Context) (client.Offset, error
 	_, err = admin.ApplyAll(ctx, reservation.NewCreateShow(w.show, 0),
 		reservation.NewCreateSection(w.show, seatedSection, seatCount),
 		reservation.NewCreatePool(w.show, poolSection, poolCapacity),
-		reservation.NewCreatePool(w.show, markerSection, reservation.MaxPoolCapacity))
+		reservation.NewCreatePool(w.show, markerSection, reservation.MaxPoolCapacity), newMarkerClass(w.show))
 	if err != nil {
 		return client.Offset{}, fmt.Errorf("create show %d: %w", w.show, err)
 	}

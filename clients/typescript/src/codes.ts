@@ -106,6 +106,7 @@ export const STATUS_CODES = {
   channel_mismatch: 94,
   reservation_id_too_old: 95,
   held_seat_limit_exceeded: 96,
+  customer_id_required: 97,
   work_limit_exceeded: 100,
   show_conflict: 101,
   sale_not_closed: 102,

@@ -20,6 +20,7 @@ const PARAMETER_NAMES = [
   'odd_even_up_to',
   'literal_labels',
   'customer_limit',
+  'allow_anonymous',
   'hold_limit_seconds',
   'encoding',
   'columns',

@@ -186,6 +186,8 @@ export interface SaleSettings {
   /** 0 means no group. */
   limitGroup: number;
   countsTransfers: boolean;
+  /** The show has a customer limit, and refuses holds without a customer ID. */
+  requiresCustomerId: boolean;
 }
 
 /** Returns whether the event of result was applied, or its effect was already in place. */
@@ -663,6 +665,7 @@ export abstract class Operations {
         priceLevels: priceLevels.map(decodeName),
         limitGroup,
         countsTransfers: result.quantity === 1,
+        requiresCustomerId: result.state === getSeatStateName(1),
       };
     }
   }

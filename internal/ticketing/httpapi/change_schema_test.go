@@ -39,6 +39,7 @@ type apiChange struct {
 
 	SaleState        reservation.SaleState `json:"sale_state,omitempty"`
 	CustomerLimit    uint32                `json:"customer_limit,omitempty"`
+	AllowsAnonymous  *bool                 `json:"allow_anonymous,omitempty"`
 	HoldLimitSeconds uint32                `json:"hold_limit_seconds,omitempty"`
 	Capacity         uint32                `json:"capacity,omitempty"`
 	RowLength        uint16                `json:"row_length,omitempty"`

@@ -32,7 +32,7 @@ const (
 
 var importParameters = []string{
 	"dry_run", "paused", "unblock", "literal_labels", "customer_limit", "hold_limit_seconds", "encoding", "columns",
-	"overwrite", "odd_even_up_to",
+	"overwrite", "odd_even_up_to", "allow_anonymous",
 }
 
 // apiImport is the response to an import.
@@ -79,6 +79,13 @@ func parseImportQuery(request *http.Request) (parsed importQuery, err error) {
 	}
 	if maxOddEvenNumber != nil {
 		parsed.parseOptions.MaxOddEvenNumber = *maxOddEvenNumber
+	}
+	if query.Has("allow_anonymous") {
+		isAllowed, err := httpjson.ParseBool(query, "allow_anonymous", false)
+		if options.AllowsAnonymous = &isAllowed; err == nil && options.CustomerLimit == nil {
+			err = jsonapi.NewInputError("allow_anonymous needs customer_limit")
+		}
+		failures = append(failures, err)
 	}
 	parsed.parseOptions.Headers, err = parseColumns(query)
 	return parsed, errors.Join(append(failures, err)...)

@@ -133,7 +133,8 @@ func TestShowOfManySectionsIsReadWithOneLookup(t *testing.T) {
 	c.expect(200, "POST /v1/shows/2/manifest?customer_limit=3", "", strings.Join(manifest, "\n"))
 	for _, event := range []string{
 		`"set_limit_scope","limit_group":5`,
-		`"hold","section":"S9","seat_index":0,"timeout_seconds":1,"reservation_id":"` + orderID + `"`,
+		`"hold","section":"S9","seat_index":0,"timeout_seconds":1,"reservation_id":"` + orderID +
+			`","customer_id":"` + orderID + `"`,
 		`"set_seat_class","section":"S3","seat_index":0,"allocation":"fans"`,
 	} {
 		cluster.AdvanceTime(time.Minute)

@@ -37,6 +37,7 @@ var annotations = map[string]object{
 	"timeout_seconds":    {"description": "Duration of the hold."},
 	"row_length":         {"description": "Seats per row of a new section; 0 is one row."},
 	"customer_limit":     {"description": "Held plus sold seats per customer; 0 is unlimited."},
+	"allow_anonymous":    {"description": "Lets a show with a customer limit accept holds without customer_id."},
 	"hold_limit_seconds": {"description": "Longest lifetime of a hold."},
 	"force":              {"description": "Lets delete_show delete held and sold seats."},
 	"table":              {"description": "The table that has caused the status state_full."},

@@ -26,6 +26,7 @@ var parameterValues = map[string]any{
 	"follow": false, "labels": false, "dry_run": false, "paused": false, "unblock": false, "literal_labels": false,
 	"overwrite": false, "odd_even_up_to": uint32(0),
 	"customer_limit": uint32(0), "hold_limit_seconds": uint32(0), "accessible": false,
+	"allow_anonymous": false,
 }
 
 // documentBuilder generates the OpenAPI document.

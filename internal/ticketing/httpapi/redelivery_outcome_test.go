@@ -97,7 +97,8 @@ func TestPurchaseOfARemovedSeatByLabelStaysRejected(t *testing.T) {
 	applyAsAdmin(t, cluster, reservation.NewSetCapacity(1, 0, 202))
 	c = newNodeCaller(t, cluster, cluster)
 	c.expect(200, requestsPath, "", purchase, "reservation_ended")
-	c.expect(200, requestsPath, "", `{"events":[`+buildPurchase(seatsBody)+"]}", `"state":"sold"`)
+	c.expect(200, requestsPath, "", joinChains(buildPurchase(seatsBody)), "reservation_ended")
+	c.expect(200, requestsPath, "", joinChains(buildPurchaseChain(seatsBody, nextOrderID, 2, 1)), `"state":"sold"`)
 }
 
 func TestRejectionByLabelIsNotAppliedOnlyWithProof(t *testing.T) {

@@ -130,9 +130,16 @@ func (s requestSubmitter) submitEvents(
 	ctx context.Context, alternatives jsonapi.Alternatives, index *labelindex.Index, isWrite bool,
 ) (results []jsonapi.Result, err error) {
 	service, events := s.handler.service.BeginRequest().UseLabelIndex(index), alternatives.Events
-	encoded, err := service.EncodeWrites(ctx, requestSubmitter{handler: s.handler, principal: s.principal}, events)
+	unkeyed := requestSubmitter{handler: s.handler, principal: s.principal}
+	encoded, err := service.EncodeWrites(ctx, unkeyed, events)
 	if err == nil {
 		results, err = s.submitAlternatives(ctx, service, alternatives, encoded)
+		if client.GetRejectionStatus(err) != 0 { // The classes of a search have rejected the whole request.
+			voidError := client.NewOperations(unkeyed).VoidPayments(ctx, encoded...)
+			if voidError != nil && client.GetRejectionStatus(voidError) == 0 {
+				err = jsonapi.NewUnrecordedRejectionError(err, voidError)
+			}
+		}
 	}
 	switch {
 	case err == nil:

@@ -57,7 +57,8 @@ func (m *Machine) createShow(event *reservation.Event) reservation.Status {
 		created.SaleState = uint32(reservation.SalePaused)
 	}
 	if index := m.findShow(event.Show); index != 0 {
-		if m.shows.entries.get(index).hasSettingsOf(&created) || !m.hasRule(ruleExactRetries) {
+		if m.shows.entries.get(index).hasSettingsOf(&created) && m.hasInitialPolicy(index, event) ||
+			!m.hasRule(ruleExactRetries) {
 			return reservation.StatusRepeated
 		}
 		return reservation.StatusShowConflict
@@ -70,6 +71,9 @@ func (m *Machine) createShow(event *reservation.Event) reservation.Status {
 	}
 	index, entry := m.shows.insert(m.hashKey(uint64(event.Show)))
 	*entry = created
+	if policy := m.getInitialPolicy(event); policy != anonymousUnset {
+		m.saleSettings.mutate(index).AnonymousPolicy = policy
+	}
 	m.indexNewID(showIDs, event.Show)
 	m.addReclamationShare(stepsPerNewSection)
 	if deletionCount := m.capacity.get(0).DeletionCount; deletionCount != 0 {
@@ -89,7 +93,7 @@ func (m *Machine) configureShow(event *reservation.Event) reservation.Status {
 	if index == 0 {
 		return reservation.StatusShowNotFound
 	}
-	updated := *m.shows.entries.get(index)
+	updated, isPolicyChanged := *m.shows.entries.get(index), false
 	switch event.Operation {
 	case reservation.OperationSetSaleState:
 		if event.Value < uint32(reservation.SaleOpen) || event.Value > uint32(reservation.SaleCancelled) ||
@@ -111,10 +115,10 @@ func (m *Machine) configureShow(event *reservation.Event) reservation.Status {
 				return status
 			}
 		}
-		updated.CustomerLimit = event.Value
+		updated.CustomerLimit, isPolicyChanged = event.Value, m.updateAnonymousPolicy(index, event)
 	}
 	if updated == *m.shows.entries.get(index) {
-		return reservation.StatusRepeated
+		return getChangeStatus(isPolicyChanged)
 	}
 	*m.shows.entries.mutate(index) = updated
 	return reservation.StatusOK

@@ -30,8 +30,10 @@ type resolvedClass struct {
 	scope     uint64 // See getClassKeyParts.
 	showIndex uint32
 	code      reservation.ClassCode
-	levels    uint64
-	// class is set by the first search of a whole show at one level.
+	// hasPools says that a pool has the class, so that the seated sections alone cannot reject a search.
+	hasPools bool
+	levels   uint64
+	// class and hasPools are set by the first search of a whole show at one level.
 	class *indexedClass
 }
 

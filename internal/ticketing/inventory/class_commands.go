@@ -24,13 +24,22 @@ func (m *Machine) executeSearch(event *reservation.Event, result *reservation.Re
 	quantity := uint8(event.Quantity)
 	class := resolved.class
 	if class != nil && event.Section&^reservation.SearchPriceLevels == 0 {
-		if m.lacksBlock(&class.root, quantity) {
+		var counter *classCounter
+		var firstSeat uint32
+		if !m.lacksBlock(&class.root, quantity) {
+			counter, firstSeat = m.findFirstBlock(class, quantity)
+		}
+		switch {
+		case counter != nil:
+			m.finishSearch(event, result, counter, firstSeat)
+		case resolved.hasPools:
+			search := showSearch{class: resolved.code, levels: resolved.levels, quantity: quantity}
+			search.rejected = class.root
+			m.finishPoolSearch(event, result, m.getIndexedShow(resolved.showIndex), &search)
+		default:
 			*result = reservation.Result{}
 			result.Status, result.Sequence = class.root.getRejection(quantity), m.sequence
-			return true
 		}
-		counter, firstSeat := m.findFirstBlock(class, quantity)
-		m.finishSearch(event, result, counter, firstSeat, &class.root)
 		return true
 	}
 	search := showSearch{class: resolved.code, levels: resolved.levels, quantity: quantity}
@@ -42,8 +51,13 @@ func (m *Machine) executeSearch(event *reservation.Event, result *reservation.Re
 	m.searchShow(indexed, &search)
 	if search.selection.ordering == orderingByRank && bits.OnesCount64(resolved.levels) == 1 {
 		resolved.class = indexed.findClass(resolved.getFirstCode())
+		resolved.hasPools = indexed.pools.hasClass(resolved.code, resolved.levels)
 	}
-	m.finishSearch(event, result, search.counter, search.firstSeat, &search.rejected)
+	if search.counter == nil {
+		m.finishPoolSearch(event, result, indexed, &search)
+	} else {
+		m.finishSearch(event, result, search.counter, search.firstSeat)
+	}
 	return true
 }
 
@@ -52,16 +66,12 @@ func (resolved *resolvedClass) getFirstCode() reservation.ClassCode {
 	return resolved.code | reservation.ClassCode(level<<reservation.ClassPriceLevelShift)
 }
 
-// finishSearch holds the block of counter from firstSeat. If counter is nil, rejected describes the searched counters.
+// finishSearch holds the block of counter from firstSeat.
 func (m *Machine) finishSearch(
 	event *reservation.Event, result *reservation.Result, counter *classCounter, firstSeat uint32,
-	rejected *counterSummary,
 ) {
 	*result = reservation.Result{}
-	if result.Sequence = m.sequence; counter == nil {
-		result.Status = rejected.getRejection(uint8(event.Quantity))
-		return
-	}
+	result.Sequence = m.sequence
 	hold := m.makeSectionHold(event)
 	s := m.enterSection(hold, counter.sectionIndex)
 	m.slots.prefetch(s.FirstSlot + firstSeat)
@@ -75,6 +85,18 @@ func (m *Machine) finishSearch(
 	order.origin, order.class = uint16(event.Seat+1), counter.code
 	m.holdBlock(hold, result, 0, firstSeat, &order)
 	result.SetSection(hold.Section)
+}
+
+// finishPoolSearch follows a search that has found no block.
+func (m *Machine) finishPoolSearch(
+	event *reservation.Event, result *reservation.Result, indexed *indexedShow, search *showSearch,
+) {
+	*result = reservation.Result{Sequence: m.sequence}
+	hold := m.makeSectionHold(event)
+	if result.Status = m.holdInPools(hold, result, indexed, search); result.Status == reservation.StatusOK {
+		result.SetSection(hold.Section)
+	}
+	m.describeFullTable(result)
 }
 
 // executeCount executes a commandCount of a section that usesSeatIndex.

@@ -132,6 +132,7 @@ func (m *Machine) lookUpSaleSettings(event *reservation.Event, result *reservati
 			AllocationCount: uint32(settings.NameCounts[nameKindAllocation]) + 1,
 			PriceLevelCount: uint32(settings.NameCounts[nameKindPriceLevel]),
 			LimitScope:      settings.getLimitScope(), ClassifiedSectionCount: settings.ClassifiedSectionCount,
+			RequiresCustomerID: m.requiresCustomerID(showIndex),
 		}.EncodeResult()
 		if m.isImportEvent(event) {
 			result.Seat = m.getImportGeneration(event.Show)

@@ -19,7 +19,8 @@ type saleSettings struct {
 	// NameCounts has the highest number of each kind. Number 0 has no entry in classNames.
 	NameCounts      [nameKindCount]uint8
 	CountsTransfers bool
-	Padding         [5]byte
+	AnonymousPolicy anonymousPolicy
+	Padding         [4]byte
 }
 
 // nameKind has the values of eventview.MakeNameKey.

@@ -110,7 +110,8 @@ func TestCustomerLimitSpansAGroupAndCountsTransfers(t *testing.T) {
 		h := newHarness(t, Limits{MaxSeatCount: 1024})
 		var holds []reservation.Event
 		for show := range uint32(3) {
-			h.expectOK(reservation.NewCreateShow(show, 3), reservation.NewCreatePool(show, 0, 10),
+			h.expectOK(reservation.NewCreateShow(show, 3).WithAnonymousHolds(true),
+				reservation.NewCreatePool(show, 0, 10),
 				reservation.NewSetLimitScope(show, reservation.LimitScope{Group: 7 + show/2, CountsTransfers: true}))
 			seats := reservation.Seats{Show: show, Quantity: 2}
 			holds = append(holds, reservation.NewHold(seats, alice, customerID, 60))

@@ -94,7 +94,7 @@ func (m *Machine) countsInGroup(showIndex uint32) bool {
 	return m.shows.entries.get(showIndex).CustomerLimit != 0 || !m.hasRule(ruleLimitedShowsOnly)
 }
 
-// linkToCustomer adds tickets that have IsCounted set.
+// linkToCustomer adds tickets that have ticketIsCounted.
 func (m *Machine) linkToCustomer(indexes []uint32, showIndex uint32, id *reservation.ID) {
 	customerIndex := m.findCustomer(showIndex, id)
 	if seed := m.getCurrentSeed(); customerIndex == 0 {
@@ -117,7 +117,7 @@ func (m *Machine) linkToCustomer(indexes []uint32, showIndex uint32, id *reserva
 func (m *Machine) unlinkFromCustomer(index uint32, t *ticket) {
 	link := *m.customerLinks.get(index)
 	*m.customerLinks.mutate(index) = customerLink{}
-	t.IsCounted = false
+	t.Flags &^= ticketIsCounted
 	entry := m.customers.entries.mutate(link.Customer)
 	entry.TicketCount--
 	if link.Links.Previous == 0 {

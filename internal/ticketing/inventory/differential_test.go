@@ -195,11 +195,12 @@ func (h *harness) verifyNoLeak() {
 
 func TestMachineMatchesModel(t *testing.T) {
 	statusCounts := map[reservation.Status]int{}
-	for seed := range uint64(700) {
+	for seed := range uint64(760) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			options := referencemodel.NewRandomGeneratorOptions(random)
 			options.HasOrderTransfers = seed >= 600
+			options.HasVoids, options.HasRequiredCustomerIDs = seed >= 700, seed >= 700
 			switch seed % 20 {
 			case 0: // Several slot groups per section, relocation, and full reservations.
 				options.SeatsPerSection, options.MaxQuantity, options.ReservationCount = 250, reservation.MaxQuantity, 2

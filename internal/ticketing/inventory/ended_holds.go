@@ -20,7 +20,8 @@ const (
 	recordAbandoned                          // See abandoned_records.go.
 	recordGeneration                         // This and the next are those of hold_identities.go.
 	recordIdentity
-	recordRejection // See rejected_confirmations.go.
+	recordRejection // This and the next are those of rejected_confirmations.go.
+	recordVoid
 )
 
 const seatsPerRecord = 32

@@ -94,6 +94,9 @@ func (m *Machine) holdSeats(event *reservation.Event, result *reservation.Result
 func (m *Machine) checkLimits(
 	s *section, event *reservation.Event, reservationIndex, quantity uint32,
 ) reservation.Status {
+	if event.CustomerID.IsZero() && m.requiresCustomerID(s.Show) {
+		return reservation.StatusCustomerIDRequired
+	}
 	fitsLimit := m.fitsCustomerLimit(s.Show, &event.CustomerID, &event.ReservationID, reservationIndex, quantity)
 	if !fitsLimit {
 		return reservation.StatusCustomerLimitExceeded
@@ -208,7 +211,8 @@ func (m *Machine) createTickets(
 		t.Section, t.Seat, t.Reservation = order.sectionIndex, firstSeat+uint32(offset), order.reservationIndex
 		t.Links, t.Expiry = listLinks{Next: next, Previous: previous}, expiry
 		t.setHoldStart(m.nowCeiling)
-		t.State, t.IsCounted, t.Origin = reservation.SeatHeld, order.isLimited, order.origin
+		t.State, t.Origin = reservation.SeatHeld, order.origin
+		t.Flags = ticketIsCounted * ticketFlags(toBit(order.isLimited))
 		t.UserData = userData(data[offset*dataStride:])
 		if offset < len(slots) {
 			slots[offset] = slot{Ticket: index, Expiry: expiry}

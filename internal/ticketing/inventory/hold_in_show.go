@@ -119,12 +119,12 @@ func (m *Machine) holdInBestSection(
 		return status
 	}
 	indexed := m.getIndexedShow(showIndex)
-	if !indexed.resolveSelection(&search.selection) {
+	if !indexed.resolveSelection(&search.selection) && len(m.selectPools(indexed, &search.selection)) == 0 {
 		return reservation.StatusSectionNotFound
 	}
 	m.searchShow(indexed, search)
 	if search.counter == nil {
-		return search.rejected.getRejection(search.quantity)
+		return m.holdInPools(hold, result, indexed, search)
 	}
 	firstSeat, status := m.chooseCandidate(hold, indexed, search)
 	if status != reservation.StatusOK {

@@ -23,6 +23,9 @@ func (m *Machine) executeIdentifiedSale(event *reservation.Event, result *reserv
 			return status
 		}
 	}
+	if event.IsVoid() {
+		return rejectVoid(event)
+	}
 	if !m.needsTombstone(event) {
 		return m.executeSale(event, result)
 	}
@@ -40,6 +43,9 @@ func (m *Machine) executeIdentifiedSale(event *reservation.Event, result *reserv
 	if status == reservation.StatusRepeated && m.exceedsRepetitionQuota(showIndex) {
 		*result = reservation.Result{}
 		return m.rejectAsFull(reservation.TableTombstones)
+	}
+	if event.Operation == reservation.OperationConfirm || event.Operation == reservation.OperationTransfer {
+		m.recordPayment(event, m.selected[:event.Quantity])
 	}
 	m.addOperationTombstones(event, channel, showIndex)
 	return status

@@ -47,6 +47,7 @@ func (m *Machine) transferOrder(event reservation.Event, result *reservation.Res
 		m.resetUndoLog()
 	}
 	if status == reservation.StatusOK {
+		m.recordPayment(&event, tickets)
 		result.State, result.Quantity = reservation.SeatSold, uint16(len(tickets))
 	}
 	return status

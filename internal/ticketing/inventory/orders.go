@@ -74,6 +74,9 @@ func (m *Machine) executeOrder(original *reservation.Event, result *reservation.
 	if state == reservation.SeatFree {
 		m.freeOrderTickets(event.Operation.GetSeatOperation(), tickets)
 	}
+	if event.Operation == reservation.OperationConfirmReservation {
+		m.recordPayment(&event, tickets)
+	}
 	result.State, result.Quantity = state, uint16(len(tickets))
 	return status
 }
@@ -127,7 +130,7 @@ func (m *Machine) checkOrderConfirmation(event *reservation.Event, tickets []uin
 	switch status := m.checkHoldsValid(tickets); {
 	case status != reservation.StatusOK:
 		return status
-	case m.hasOtherSale(event, tickets):
+	case m.hasOtherSale(event, tickets), m.isSecondPayment(event, tickets):
 		return reservation.StatusAlreadyConfirmed
 	case m.hasCancelledHold(tickets):
 		return reservation.StatusShowCancelled

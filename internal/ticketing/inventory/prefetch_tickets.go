@@ -43,7 +43,7 @@ func (m *Machine) advanceTicketSteps(hasUnnamedSeats bool) {
 		p.queue.Add(m.slots.getAddress(slotIndex - maxPrefetchedSeatCount/2))
 		p.queue.Add(m.slots.getAddress(slotIndex + maxPrefetchedSeatCount/2))
 		m.prefetchIndexedGroup(sectionGroup{t.Section, t.Seat / groupSize})
-		if t.IsCounted {
+		if t.isCounted() {
 			customerIndex := m.customerLinks.get(index).Customer
 			m.customers.entries.queueElement(&p.queue, customerIndex)
 			p.queue.Add(m.customers.nodes.getAddress(customerIndex))
@@ -92,7 +92,7 @@ func (m *Machine) prefetchUnsweptSlots(firstSlot, count uint32) {
 			previous = t.Reservation
 			m.reservations.entries.queueElement(queue, t.Reservation)
 			queue.Add(m.reservationActors.getAddress(t.Reservation))
-			if t.IsCounted {
+			if t.isCounted() {
 				customerIndex := m.customerLinks.get(index).Customer
 				m.customers.entries.queueElement(queue, customerIndex)
 				queue.Add(m.customers.nodes.getAddress(customerIndex))

@@ -10,7 +10,8 @@ import (
 
 // The caller of a rejected confirmation or purchase voids its payment. With ruleRejectedConfirmations, one with an
 // operation ID therefore leaves a record, and its redelivery is rolled back if it would succeed.
-// See journal/8300-final-rejections.md.
+// With ruleVoids, an event with reservation.FlagVoid leaves a record that has no seats, and so matches every
+// confirmation or purchase with its operation ID. See journal/8300-final-rejections.md and journal/10041-voids.md.
 
 func isConfirmation(event *reservation.Event) bool {
 	return event.Operation.GetSeatOperation() == reservation.OperationConfirm
@@ -18,6 +19,14 @@ func isConfirmation(event *reservation.Event) bool {
 
 func isIdentifiedConfirmation(event *reservation.Event) bool {
 	return isConfirmation(event) && hasOperationID(event)
+}
+
+// rejectVoid answers an event with reservation.FlagVoid whose operation ID is unused.
+func rejectVoid(event *reservation.Event) reservation.Status {
+	if event.ReservationID.IsZero() {
+		return reservation.StatusInvalidReservationID
+	}
+	return reservation.StatusReservationEnded
 }
 
 // rejectionIdentity selects the events of a chain that identify a rejection.
@@ -70,19 +79,39 @@ func voidsPayment(status reservation.Status) bool {
 	}
 }
 
-// makeRejectionKey includes the holds of chain, in any order and without their timeouts, so that the payment can buy
-// other seats or those of another attempt. It includes the sender's channel and, with hasName, its name, so that no
-// other scope can block a sale.
-func (m *Machine) makeRejectionKey(
-	owner *recordOwner, chain []reservation.Event, rejectedIndex int, identity rejectionIdentity, hasName bool,
-) uint64 {
-	var hash uint64
+// makeSenderKey includes the sender's channel and, with hasName, its name, so that no other scope can block a sale.
+func (m *Machine) makeSenderKey(owner *recordOwner, kind recordKind, hash uint64, hasName bool) uint64 {
 	if hasName && m.actorIndex != 0 {
-		hash = uint64(m.actorIndex) // As in isCurrentActor, an actor without a name equals no other.
+		nameHash := uint64(m.actorIndex) // As in isCurrentActor, an actor without a name equals no other.
 		if name := &m.actors.entries.get(m.actorIndex).Name; name[0] != 0 {
-			hash = xxh3.HashSeed(name[:], owner.keySeed)
+			nameHash = xxh3.HashSeed(name[:], owner.keySeed)
 		}
+		hash += nameHash
 	}
+	return owner.makeKey(kind, hash, uint32(m.channel))
+}
+
+// hasSenderRecord probes both keys, because the sender's scope may have changed since the record was added.
+func (m *Machine) hasSenderRecord(owner *recordOwner, kind recordKind, hash uint64) bool {
+	return m.hasRecord(owner, m.makeSenderKey(owner, kind, hash, false)) ||
+		m.hasRecord(owner, m.makeSenderKey(owner, kind, hash, true))
+}
+
+// addSenderRecord returns false if the record has no room.
+func (m *Machine) addSenderRecord(owner *recordOwner, kind recordKind, hash uint64, use recordUse) bool {
+	key := m.makeSenderKey(owner, kind, hash, m.actorLimits.IsOwnerOnly)
+	if !m.hasRecord(owner, key) && !m.hasRecordRoom(owner, use) {
+		return false
+	}
+	m.addRejectionBits(owner, key, owner.getCheckValue())
+	return true
+}
+
+// hashRejection includes the holds of chain, in any order and without their timeouts, so that the payment can buy
+// other seats or those of another attempt.
+func hashRejection(
+	owner *recordOwner, chain []reservation.Event, rejectedIndex int, identity rejectionIdentity,
+) (hash uint64) {
 	for index := range chain {
 		if event := &chain[index]; event.Operation.IsHold() {
 			hold := clearIgnoredFields(event).WithAttempt(event.GetAttempt())
@@ -94,7 +123,7 @@ func (m *Machine) makeRejectionKey(
 			hash += hashEvent(owner.keySeed, clearIgnoredFields(event))
 		}
 	}
-	return owner.makeKey(recordRejection, hash, uint32(m.channel))
+	return hash
 }
 
 // findRecordedRejection returns the index of the first event of chain that was rejected before, or -1.
@@ -105,10 +134,10 @@ func (m *Machine) findRecordedRejection(chain []reservation.Event) int {
 			if !m.endedHolds.mayHaveRecords(&owner) {
 				continue
 			}
-			for _, hasName := range [...]bool{false, true} { // The sender's scope may have changed since.
-				if m.hasRecord(&owner, m.makeRejectionKey(&owner, chain, index, identity, hasName)) {
-					return index
-				}
+			if m.hasSenderRecord(&owner, recordRejection, hashRejection(&owner, chain, index, identity)) ||
+				m.hasRule(ruleVoids) && hasOperationID(&chain[index]) &&
+					m.hasSenderRecord(&owner, recordVoid, hashOperationID(&owner, &chain[index])) {
+				return index
 			}
 		}
 	}
@@ -117,6 +146,10 @@ func (m *Machine) findRecordedRejection(chain []reservation.Event) int {
 
 // recordRejectedConfirmation records that chain[index] got status. It returns false if the record has no room.
 func (m *Machine) recordRejectedConfirmation(chain []reservation.Event, index int, status reservation.Status) bool {
+	if event := &chain[index]; event.IsVoid() && status == reservation.StatusReservationEnded {
+		owner := m.findRecordOwner(&event.ReservationID)
+		return m.addSenderRecord(&owner, recordVoid, hashOperationID(&owner, event), useLimit)
+	}
 	if operation := chain[index].Operation; operation.IsReadOnly() || operation.IsPrivileged() {
 		// It names no reservation, so the first event with an operation ID takes the record.
 		index = max(slices.IndexFunc(chain, func(event reservation.Event) bool { return hasOperationID(&event) }), 0)
@@ -129,10 +162,5 @@ func (m *Machine) recordRejectedConfirmation(chain []reservation.Event, index in
 	if chain[index].Operation.IsHold() {
 		use = useLimit
 	}
-	key := m.makeRejectionKey(&owner, chain, index, identity, m.actorLimits.IsOwnerOnly)
-	if !m.hasRecord(&owner, key) && !m.hasRecordRoom(&owner, use) {
-		return false
-	}
-	m.addRejectionBits(&owner, key, owner.getCheckValue())
-	return true
+	return m.addSenderRecord(&owner, recordRejection, hashRejection(&owner, chain, index, identity), use)
 }

@@ -36,7 +36,7 @@ func TestConfirmationThatOvertakesTheFirstHoldNeedsANewIdentity(t *testing.T) {
 	h.expectOK(newHold(seat, alice))
 	h.expectStatus(reservation.StatusReservationEnded, confirmation)
 	h.expectOK(confirmation.WithOperationID(bob))
-	h.expectStatus(reservation.StatusReservationEnded, confirmation)
+	h.expectStatus(reservation.StatusAlreadyConfirmed, confirmation)
 }
 
 func TestRejectedConfirmationSucceedsInAChainWithItsHold(t *testing.T) {

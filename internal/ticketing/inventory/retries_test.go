@@ -282,7 +282,7 @@ func TestBestAvailableReplacesItsExpiredLine(t *testing.T) {
 
 func TestReservationWithoutCustomerHasItsOwnLimit(t *testing.T) {
 	h := newVenue(t, 10)
-	h.expectOK(reservation.NewSetCustomerLimit(0, 2))
+	h.expectOK(reservation.NewSetCustomerLimit(0, 2).WithAnonymousHolds(true))
 	for index, id := range []reservation.ID{alice, bob, carol} {
 		seats := selectSeats(seatedSection, 2*uint32(index), 2)
 		h.expectOK(reservation.NewHold(seats, id, reservation.ID{}, 60), reservation.NewConfirm(seats, id))
@@ -317,6 +317,7 @@ func (h *harness) beginVersion0Prepare(duration time.Duration) {
 
 func TestPurchaseOfRulesVersion0IsRepeatedAndCounted(t *testing.T) {
 	h, seats := newVenue(t, 10), selectSeats(seatedSection, 0, 2)
+	h.expectOK(reservation.NewSetCustomerLimit(0, 0).WithAnonymousHolds(true)) // As in each show of that time.
 	hold := setUserData(reservation.NewHold(seats, alice, reservation.ID{}, 60), "cart")
 	confirmation := setUserData(reservation.NewConfirm(seats, alice), "payment-A")
 	h.beginVersion0Prepare(0)

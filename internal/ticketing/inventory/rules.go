@@ -77,6 +77,13 @@ const (
 	ruleWideCustomerHash      = rule(wire.RulesVersion5) // A compacted reservation has 64 bits of its customer.
 )
 
+const (
+	ruleOnePayment         = rule(wire.RulesVersion6) // A second operation ID does not repeat a sale or a transfer.
+	ruleVoids              = rule(wire.RulesVersion6) // reservation.FlagVoid is valid.
+	ruleSearchedPools      = rule(wire.RulesVersion6) // A hold in a show takes pool tickets if it finds no seats.
+	ruleRequiredCustomerID = rule(wire.RulesVersion6) // A new show with a customer limit refuses anonymous holds.
+)
+
 // hasRule reports whether r applies to the current prepare.
 func (m *Machine) hasRule(r rule) bool { return m.rulesVersion >= wire.RulesVersion(r) }
 
@@ -98,15 +105,20 @@ func getFirstRulesVersion(operation reservation.Operation) wire.RulesVersion {
 	}
 }
 
-func (m *Machine) getKnownFlags(operation reservation.Operation) reservation.Flags {
+func (m *Machine) getKnownFlags(event *reservation.Event) reservation.Flags {
 	const version0Flags = reservation.FlagLinked | reservation.FlagPaused | reservation.FlagGapBefore
 	switch {
 	case m.rulesVersion == wire.RulesVersion0:
 		return version0Flags
 	case m.rulesVersion == wire.RulesVersion1:
 		return version0Flags | reservation.FlagExclusiveLine
-	case operation == reservation.OperationReleaseReservation && m.hasRule(ruleExpiredRelease):
+	case event.Operation == reservation.OperationReleaseReservation && m.hasRule(ruleExpiredRelease):
 		return reservation.KnownFlags | reservation.FlagExpiredOnly
+	case event.IsVoid() && m.hasRule(ruleVoids):
+		return reservation.KnownFlags | reservation.FlagVoid
+	case event.Operation == reservation.OperationSetCustomerLimit && m.hasRule(ruleRequiredCustomerID) &&
+		event.Flags&reservation.FlagAllowAnonymous == 0:
+		return reservation.KnownFlags | reservation.FlagRequireCustomerID
 	default:
 		return reservation.KnownFlags
 	}
@@ -147,7 +159,7 @@ func (m *Machine) checkEncoding(event *reservation.Event) reservation.Status {
 	switch operation := event.Operation; {
 	case !operation.IsValid() || m.rulesVersion < getFirstRulesVersion(operation):
 		return reservation.StatusInvalidOperation
-	case event.Flags&^m.getKnownFlags(operation) != 0:
+	case event.Flags&^m.getKnownFlags(event) != 0:
 		return reservation.StatusInvalidFlags
 	case hasExtendedFields(event) && !m.acceptsExtendedFields(event):
 		return reservation.StatusInvalidReservedBytes

@@ -156,7 +156,7 @@ func (m *Machine) releaseRun(first *reservation.Event, slots []slot, results []r
 	m.recordBlockChanges(reservation.OperationRelease, released, reservation.SeatFree)
 	for offset, index := range released {
 		t := m.tickets.mutate(index)
-		if t.IsCounted {
+		if t.isCounted() {
 			m.unlinkFromCustomer(index, t)
 		}
 		m.uncountHeldSeat(index)

@@ -236,7 +236,7 @@ func (m *Machine) confirmSeats(event *reservation.Event, result *reservation.Res
 	if selected == nil {
 		return status
 	}
-	if m.hasOtherSale(event, selected) {
+	if m.hasOtherSale(event, selected) || m.isSecondPayment(event, selected) {
 		return reservation.StatusAlreadyConfirmed
 	}
 	if m.shows.entries.get(s.Show).isCancelled() && m.hasCancelledHold(selected) {

@@ -99,6 +99,7 @@ func (m *Machine) setSeatClass(event *reservation.Event) reservation.Status {
 	if s.IsPool {
 		isChanged := !filter.matches(s.PoolClass)
 		m.sections.mutate(m.lastSection).PoolClass = s.PoolClass&^mask | filter.code
+		m.discardIndexedShow(s.Show)
 		return getChangeStatus(isChanged)
 	}
 	lowBits, highBits := splitSeatBits(event.Seat, uint32(event.Quantity))

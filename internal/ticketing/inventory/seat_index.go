@@ -47,7 +47,7 @@ func setOptional[T any](elements []*T, index uint32, element *T) []*T {
 	return elements
 }
 
-// discardIndexedShow follows a change of the show's names or of a ranking.
+// discardIndexedShow follows a change of the show's names, of a ranking or of a pool's class.
 func (m *Machine) discardIndexedShow(showIndex uint32) { m.discardIndexes(sectionOfShow{0, showIndex}) }
 
 // discardIndexedSection accompanies the creation or the removal of a section, and a change of its capacity, its classes

@@ -10,7 +10,8 @@ func TestLimitGroupCountsOnlyShowsWithALimit(t *testing.T) {
 	for _, customerID := range []reservation.ID{{}, carol} {
 		h := newHarness(t, Limits{MaxSeatCount: 1024})
 		for show := range uint32(2) {
-			h.expectOK(reservation.NewCreateShow(show, 4), reservation.NewCreateSection(show, 0, 10),
+			h.expectOK(reservation.NewCreateShow(show, 4).WithAnonymousHolds(true),
+				reservation.NewCreateSection(show, 0, 10),
 				reservation.NewSetLimitScope(show, reservation.LimitScope{Group: 7, CountsTransfers: true}))
 		}
 		buildHold := func(show, seat uint32, quantity uint16) reservation.Event {

@@ -46,6 +46,7 @@ type indexedShow struct {
 	sectionKeys [][orderingCount]uint64
 	orders      [orderingCount]sectionOrder // Each is empty until it is needed.
 	groupKeys   map[uint64]uint64           // By sectionRanking.GroupHash. No section has key 0.
+	pools       indexedPools
 }
 
 // indexedClass has the counters of a show that have one code.
@@ -150,6 +151,7 @@ func (m *Machine) buildIndexedShow(showIndex uint32) *indexedShow {
 	}
 	slices.Sort(rankedIDs) // The subtraction has made rank 0 the highest value.
 	indexed := &indexedShow{sectionKeys: make([][orderingCount]uint64, len(rankedIDs)), groupKeys: map[uint64]uint64{}}
+	indexed.pools = m.buildIndexedPools(showIndex)
 	for position, rankedID := range rankedIDs {
 		sectionIndex := m.findSectionIndex(showIndex, uint32(rankedID))
 		groupHash := m.sectionRankings.get(sectionIndex).GroupHash

@@ -105,10 +105,19 @@ type ticket struct {
 	Expiry     uint32
 	TimeOrHash uint32                // One of four values, by State and Origin. Each has accessors below.
 	State      reservation.SeatState // 0 in a free ticket.
-	IsCounted  bool                  // The ticket has a customerLink.
-	Origin     uint16                // How the reservation got the ticket.
+	Flags      ticketFlags
+	Origin     uint16 // How the reservation got the ticket.
 	UserData   [32]byte
 }
+
+type ticketFlags uint8
+
+const (
+	ticketIsCounted      ticketFlags = 1 << iota // The ticket has a customerLink.
+	ticketHasOperationID                         // See second_payments.go.
+)
+
+func (t *ticket) isCounted() bool { return t.Flags&ticketIsCounted != 0 }
 
 // The parts of ticket.Origin. RulesVersion0 sets only the line.
 const (

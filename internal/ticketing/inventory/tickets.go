@@ -179,7 +179,7 @@ func (m *Machine) returnInventory(s *section, index uint32, t *ticket) {
 	} else if t.Expiry > s.RefreshedAt {
 		m.removePoolTicket(index, t.Expiry)
 	}
-	if t.IsCounted {
+	if t.isCounted() {
 		m.unlinkFromCustomer(index, t)
 	}
 }

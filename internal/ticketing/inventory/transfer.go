@@ -118,7 +118,7 @@ func (m *Machine) answerRepeatedTransfer(
 	switch {
 	case m.reservations.entries.get(m.tickets.get(received[0]).Reservation).CustomerID != event.CustomerID:
 		return reservation.StatusCustomerMismatch
-	case m.hasOtherSale(event, received):
+	case m.hasOtherSale(event, received), m.isSecondTransfer(event, received):
 		return reservation.StatusReservationConflict
 	}
 	m.describeTicket(result, received[0], event.Quantity)
@@ -132,27 +132,34 @@ func (m *Machine) chooseTargetSeat(event *reservation.Event, s *section) (uint32
 	if !s.IsPool {
 		return event.Seat, true
 	}
+	return m.findUnusedTickets(&event.TargetReservationID, s, event.Seat, event.Quantity)
+}
+
+// findUnusedTickets returns the start of quantity numbers in the pool s, which is m.lastSection, of which
+// reservation id has none and has lost none. That is preferredSeat if possible, and otherwise the lowest.
+func (m *Machine) findUnusedTickets(
+	id *reservation.ID, s *section, preferredSeat uint32, quantity uint16,
+) (uint32, bool) {
 	var isUsed [reservation.MaxReservationSeatCount]bool
 	for firstSeat := uint32(0); firstSeat < reservation.MaxReservationSeatCount; firstSeat += 64 {
-		lostBits := m.getTombstoneBits(&event.TargetReservationID, s.Show, makeSeatKey(event.Section, firstSeat))
+		lostBits := m.getTombstoneBits(id, s.Show, makeSeatKey(uint32(s.Key), firstSeat))
 		for offset := range uint32(64) {
 			isUsed[firstSeat+offset] = lostBits>>offset&1 != 0
 		}
 	}
-	targetIndex := m.findRefreshedReservation(&event.TargetReservationID)
-	for index := m.getFirstTicket(targetIndex); index != 0; index = m.getNextTicket(index) {
+	for index := m.getFirstTicket(m.findRefreshedReservation(id)); index != 0; index = m.getNextTicket(index) {
 		if t := m.tickets.get(index); t.Section == m.lastSection {
 			isUsed[t.Seat] = true
 		}
 	}
-	if !slices.Contains(isUsed[event.Seat:][:event.Quantity], true) {
-		return event.Seat, true
+	if !slices.Contains(isUsed[preferredSeat:][:quantity], true) {
+		return preferredSeat, true
 	}
 	var firstSeat uint32
 	for seat := range uint32(len(isUsed)) {
 		if isUsed[seat] {
 			firstSeat = seat + 1
-		} else if seat+1-firstSeat == uint32(event.Quantity) {
+		} else if seat+1-firstSeat == uint32(quantity) {
 			return firstSeat, true
 		}
 	}
@@ -213,14 +220,15 @@ func (m *Machine) moveTicket(event *reservation.Event, source, target *ticketOwn
 	}
 	m.unlinkFromReservation(source, t.Links, 1)
 	m.linkToReservation(target, index, t)
-	if t.IsCounted {
+	if t.isCounted() {
 		m.unlinkFromCustomer(index, t)
 	}
 	if m.needsCustomerLink(showIndex, &event.CustomerID) {
-		t.IsCounted = true
+		t.Flags |= ticketIsCounted
 		m.linkToCustomer([]uint32{index}, showIndex, &event.CustomerID)
 	}
 	t.Seat, t.Origin = targetSeat, origin|t.Origin&originHasClass
+	t.Flags &^= ticketHasOperationID
 	t.replaceUserData(event)
 	m.recordTransfer(index, &event.ReservationID, sourceSeat)
 }

@@ -32,6 +32,8 @@ func (h *harness) executeUnderEarlierRules(event reservation.Event) reservation.
 	h.reference = reference
 	reference.SetEndedHoldsIgnored(true)
 	defer reference.SetEndedHoldsIgnored(false)
+	reference.SetRulesVersion(wire.RulesVersion5) // The last rules whose shows have no policy for anonymous holds.
+	defer reference.SetRulesVersion(wire.LatestRulesVersion)
 	if result.Status != reservation.StatusOK {
 		reference.Execute([]reservation.Event{{}}, true) // An invalid event only advances Result.Sequence.
 	} else if expected := reference.Execute(events, true)[0]; result != expected {

@@ -19,6 +19,7 @@ var upgradeSeedCount = flag.Uint64("upgrade-seed-count", 100,
 func TestUnrestrictedTrafficMatchesModelAcrossUpgrades(t *testing.T) {
 	for _, earlierVersions := range [][]wire.RulesVersion{
 		{wire.RulesVersion1}, {wire.RulesVersion2}, {wire.RulesVersion1, wire.RulesVersion2}, {wire.RulesVersion3},
+		{wire.RulesVersion5},
 	} {
 		for seed := range *upgradeSeedCount {
 			t.Run(fmt.Sprintf("versions=%v/seed=%d", earlierVersions, seed), func(t *testing.T) {
@@ -30,7 +31,9 @@ func TestUnrestrictedTrafficMatchesModelAcrossUpgrades(t *testing.T) {
 }
 
 func compareTrafficAcrossUpgrades(t *testing.T, earlierVersions []wire.RulesVersion, random *rand.Rand) {
-	generator := referencemodel.NewGenerator(random, referencemodel.NewRandomGeneratorOptions(random))
+	options, isRecent := referencemodel.NewRandomGeneratorOptions(random), earlierVersions[0] >= wire.RulesVersion5
+	options.HasVoids, options.HasRequiredCustomerIDs, options.HasShowSearches = isRecent, isRecent, isRecent
+	generator := referencemodel.NewGenerator(random, options)
 	limits := Limits{MaxSeatCount: 8192, ExpiredRetentionSeconds: 1 + random.IntN(6), SweepBudget: 1 + random.IntN(8)}
 	h := newHarnessBeforeUpgrade(t, limits, earlierVersions[0])
 	model := h.reference

@@ -101,6 +101,14 @@ func (e *ChangeEncoder) appendChange(output []byte, change *client.Change, isSna
 	return append(appendHex(output, "user_data", event.UserData[:]), "}\n"...)
 }
 
+func appendCustomerLimit(output []byte, event *reservation.Event) []byte {
+	output = appendNumber(output, "customer_limit", event.Value)
+	if event.Flags&(reservation.FlagAllowAnonymous|reservation.FlagRequireCustomerID) == 0 {
+		return output
+	}
+	return appendBool(output, "allow_anonymous", event.Flags&reservation.FlagAllowAnonymous != 0)
+}
+
 func appendAdministration(output []byte, event *reservation.Event) []byte {
 	switch event.Operation {
 	case reservation.OperationCreateShow:
@@ -108,7 +116,7 @@ func appendAdministration(output []byte, event *reservation.Event) []byte {
 		if event.Flags&reservation.FlagPaused != 0 {
 			state = reservation.SalePaused
 		}
-		output = appendNumber(appendName(output, "sale_state", state.String()), "customer_limit", event.Value)
+		output = appendCustomerLimit(appendName(output, "sale_state", state.String()), event)
 		return appendNumber(output, "hold_limit_seconds", event.TimeoutSeconds)
 	case reservation.OperationCreateSection, reservation.OperationCreatePool, reservation.OperationSetCapacity:
 		output = appendNumber(appendNumber(output, "section_id", event.Section), "capacity", event.Value)
@@ -119,7 +127,7 @@ func appendAdministration(output []byte, event *reservation.Event) []byte {
 	case reservation.OperationSetSaleState:
 		return appendName(output, "sale_state", reservation.SaleState(event.Value).String())
 	case reservation.OperationSetCustomerLimit:
-		return appendNumber(output, "customer_limit", event.Value)
+		return appendCustomerLimit(output, event)
 	case reservation.OperationSetHoldLimit:
 		return appendNumber(output, "hold_limit_seconds", event.TimeoutSeconds)
 	case reservation.OperationDeleteShow:

@@ -70,6 +70,8 @@ type Event struct {
 	SaleState        reservation.SaleState `json:"sale_state,omitempty"`
 	LimitGroup       *uint32               `json:"limit_group,omitempty"`
 	CountsTransfers  bool                  `json:"count_transfers,omitempty"`
+	// AllowsAnonymous lets a show with a customer limit accept holds without a customer ID.
+	AllowsAnonymous *bool `json:"allow_anonymous,omitempty"`
 	// IsForced lets delete_show delete held and sold seats.
 	IsForced bool `json:"force,omitempty"`
 }
@@ -135,6 +137,7 @@ const (
 	fieldSectionGroup
 	fieldRank
 	fieldGroup
+	fieldAllowAnonymous
 
 	fieldsOfSection      = fieldShow | fieldSection
 	fieldsOfSeat         = fieldsOfSection | fieldSeat
@@ -142,6 +145,7 @@ const (
 	fieldsOfClass        = fieldAllocation | fieldPriceLevel | fieldAccessible
 	fieldsOfHold         = fieldQuantity | fieldCustomerID | fieldTimeout | fieldUserData | fieldsOfClass | fieldAttempt
 	fieldsOfOrder        = fieldShow | fieldCustomerID | fieldOperationID
+	fieldsOfNewShow      = fieldCustomerLimit | fieldAllowAnonymous | fieldHoldLimit | fieldSaleState
 	fieldsOfSectionRange = fieldFirstSection | fieldLastSection
 	// fieldsOfSale are optional in the operations on held or sold seats.
 	fieldsOfSale = fieldQuantity | fieldCustomerID | fieldOperationID
@@ -153,7 +157,7 @@ var fieldNames = [...]string{
 	"customer_limit", "hold_limit_seconds", "sale_state", "force", "operation_id",
 	"allocation", "price_level", "accessible", "target_allocation", "limit_group", "count_transfers",
 	"attempt", "expired_only", "first_section or first_section_id", "last_section or last_section_id",
-	"section_group", "rank", "group",
+	"section_group", "rank", "group", "allow_anonymous",
 }
 
 func (s fieldSet) getFirstName() string { return fieldNames[bits.TrailingZeros32(uint32(s))] }
@@ -171,12 +175,12 @@ var operationFields = [256]struct{ required, optional fieldSet }{
 		fieldsOfSale | fieldUserData},
 	reservation.OperationLookup:             {fieldsOfSeat, 0},
 	reservation.OperationLookupAvailability: {fieldsOfSection, fieldsOfClass},
-	reservation.OperationCreateShow:         {fieldShow, fieldCustomerLimit | fieldHoldLimit | fieldSaleState},
+	reservation.OperationCreateShow:         {fieldShow, fieldsOfNewShow},
 	reservation.OperationCreateSection:      {fieldsOfSection | fieldCapacity, fieldRowLength},
 	reservation.OperationCreatePool:         {fieldsOfSection | fieldCapacity, 0},
 	reservation.OperationSetCapacity:        {fieldsOfSection | fieldCapacity, 0},
 	reservation.OperationSetSaleState:       {fieldShow | fieldSaleState, 0},
-	reservation.OperationSetCustomerLimit:   {fieldShow | fieldCustomerLimit, 0},
+	reservation.OperationSetCustomerLimit:   {fieldShow | fieldCustomerLimit, fieldAllowAnonymous},
 	reservation.OperationSetHoldLimit:       {fieldShow | fieldHoldLimit, 0},
 	reservation.OperationDeleteShow:         {fieldShow, fieldForce},
 	reservation.OperationBlock:              {fieldsOfSeat, fieldQuantity},
@@ -216,7 +220,7 @@ func (e *Event) getFields() fieldSet {
 		e.OperationID != nil, e.Allocation != nil, e.PriceLevel != nil, e.IsAccessible != nil,
 		e.TargetAllocation != nil, e.LimitGroup != nil, e.CountsTransfers, e.Attempt != nil, e.IsExpiredOnly,
 		e.FirstSection != "" || e.FirstSectionID != nil, e.LastSection != "" || e.LastSectionID != nil,
-		e.SectionGroup != nil, e.Rank != nil, e.Group != nil,
+		e.SectionGroup != nil, e.Rank != nil, e.Group != nil, e.AllowsAnonymous != nil,
 	} {
 		if isPresent {
 			fields |= 1 << bit
@@ -286,6 +290,9 @@ func (e *Event) encode() reservation.Event {
 	}
 	if e.IsExpiredOnly {
 		event.Flags |= reservation.FlagExpiredOnly
+	}
+	if e.AllowsAnonymous != nil {
+		event = event.WithAnonymousHolds(*e.AllowsAnonymous)
 	}
 	if e.IsForced {
 		event.Value = 1

@@ -3,6 +3,7 @@ package jsonapi
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 
@@ -12,8 +13,9 @@ import (
 )
 
 // EncodeWrites is EncodeEvents, except that it does not check a chain with a used operation ID against the current
-// labels and aisles. The cluster applies no such chain, and reports whether it is a redelivery. writer takes events
-// without an idempotency key.
+// labels and aisles. The cluster applies no such chain, and reports whether it is a redelivery. Before it returns a
+// rejection, it has the cluster record that for the payments of the other chains. writer takes events without an
+// idempotency key.
 func (s *Service) EncodeWrites(
 	ctx context.Context, writer client.Submitter, events []Event,
 ) ([]reservation.Event, error) {
@@ -25,19 +27,43 @@ func (s *Service) EncodeWrites(
 	if err != nil {
 		return nil, err
 	}
-	if !slices.Contains(isUsed, true) {
-		if client.GetRejectionStatus(rejection) == reservation.StatusSeatNotFound {
-			if err := s.recordRemovedSeats(ctx, readSubmitter{writer}, events); err != nil {
-				return nil, err
-			}
+	if slices.Contains(isUsed, true) {
+		if encoded, rejection = s.encodeRedelivery(ctx, events, isUsed); client.GetRejectionStatus(rejection) == 0 {
+			return encoded, rejection
 		}
-		if hasOperationIDInEachWriteChain(events) {
-			rejection = neverAppliedError{rejection}
-		}
-		return nil, rejection
+	} else if hasOperationIDInEachWriteChain(events) {
+		rejection = neverAppliedError{rejection}
 	}
-	encoded = make([]reservation.Event, len(events))
-	err = s.BeginKeyLookup().encodeSubset(ctx, events, encoded, func(index int) bool { return isUsed[index] })
+	var unused []reservation.Event
+	for index := range isUsed {
+		if !isUsed[index] {
+			unused = append(unused, events[index].encode())
+		}
+	}
+	if err := client.NewOperations(writer).VoidPayments(ctx, unused...); err != nil {
+		return nil, NewUnrecordedRejectionError(rejection, err)
+	}
+	return nil, rejection
+}
+
+// NewUnrecordedRejectionError replaces a rejection for which client.Operations.VoidPayments has failed with err, so
+// that the caller repeats its request and does not void a payment.
+func NewUnrecordedRejectionError(rejection, err error) error {
+	cause := err
+	if requestError, ok := errors.AsType[*client.RequestError](err); ok {
+		cause = requestError.Cause
+	} else if client.GetRejectionStatus(err) != 0 {
+		cause = errors.New("a concurrent delivery has used an operation ID")
+	}
+	return &client.RequestError{
+		IsOutcomeUnknown: true, Cause: fmt.Errorf("%s, but that is not final: %w", rejection.Error(), cause),
+	}
+}
+
+// encodeRedelivery is EncodeWrites for a request in which the events of isUsed are in chains with a used operation ID.
+func (s *Service) encodeRedelivery(ctx context.Context, events []Event, isUsed []bool) ([]reservation.Event, error) {
+	encoded := make([]reservation.Event, len(events))
+	err := s.BeginKeyLookup().encodeSubset(ctx, events, encoded, func(index int) bool { return isUsed[index] })
 	if status := client.GetRejectionStatus(err); status != 0 && status != reservation.StatusLabelNotFound {
 		return nil, newUnavailableLabelError(err) // A show keeps its labels, so label_not_found is no redelivery.
 	}
@@ -206,24 +232,4 @@ func (s *Service) submitDryRun(
 	probe := []reservation.Event{NewProbe(&chain[0])}
 	results, err = writer.Submit(ctx, reservation.LinkEvents(slices.Concat(encoded, probe))...)
 	return encoded, results, err
-}
-
-// recordRemovedSeats has the cluster reject each chain with an operation ID whose own labels get StatusSeatNotFound.
-// The cluster records that as it does for seat indexes, so a purchase stays rejected once its seats return.
-func (s *Service) recordRemovedSeats(ctx context.Context, writer client.Submitter, events []Event) error {
-	for end := slices.IndexFunc(events, isUnlinked); end >= 0; end = slices.IndexFunc(events, isUnlinked) {
-		chain := events[:end+1]
-		events = events[end+1:]
-		if !slices.ContainsFunc(chain, func(event Event) bool { return hasOperationID(event.encode()) }) {
-			continue
-		}
-		_, err := s.EncodeEvents(ctx, chain)
-		if client.GetRejectionStatus(err) == reservation.StatusSeatNotFound {
-			_, _, err = s.submitDryRun(ctx, writer, chain)
-		}
-		if err != nil && client.GetRejectionStatus(err) == 0 {
-			return err
-		}
-	}
-	return nil
 }

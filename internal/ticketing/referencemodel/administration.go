@@ -62,15 +62,20 @@ func (m *Model) createShow(event reservation.Event) reservation.Status {
 	if event.Flags&reservation.FlagPaused != 0 {
 		show.SaleState = reservation.SalePaused
 	}
+	refusesAnonymous := event.Flags&reservation.FlagAllowAnonymous == 0
 	if existing, exists := m.shows[event.Show]; exists {
 		existing.SectionCount, existing.SectionIDEnd, existing.Incarnation = 0, 0, 0
-		if existing != show {
+		isRefused, isSet := m.refusesAnonymous[event.Show]
+		if existing != show || isSet && isRefused != refusesAnonymous {
 			return reservation.StatusShowConflict
 		}
 		return reservation.StatusRepeated
 	}
 	if slices.Contains(m.deletedShows, event.Show) {
 		return reservation.StatusShowDeleted
+	}
+	if m.rulesVersion >= wire.RulesVersion6 {
+		m.refusesAnonymous[event.Show] = refusesAnonymous
 	}
 	show.Incarnation = m.deletionCount
 	m.shows[event.Show] = show
@@ -193,6 +198,14 @@ func (m *Model) configureShow(event reservation.Event) reservation.Status {
 		return reservation.StatusShowInUse
 	}
 	m.shows[event.Show] = show
+	changingFlag := reservation.FlagRequireCustomerID
+	if m.refusesAnonymous[event.Show] {
+		changingFlag = reservation.FlagAllowAnonymous
+	}
+	if event.Operation == reservation.OperationSetCustomerLimit && event.Flags&changingFlag != 0 {
+		m.refusesAnonymous[event.Show] = changingFlag == reservation.FlagRequireCustomerID
+		return reservation.StatusOK
+	}
 	return getChangeStatus(show != before)
 }
 

@@ -25,6 +25,8 @@ type classState struct {
 	rankings         map[sectionKey]reservation.SectionRanking
 	formerGroups     map[sectionKey][]uint64 // The hashes of the distinct groups that it has left, the latest first.
 	countedTransfers []countedTransfer
+	// refusesAnonymous lacks a show from before wire.RulesVersion6 until it refuses holds without a customer ID.
+	refusesAnonymous map[uint32]bool
 }
 
 func newClassState() classState {
@@ -32,7 +34,7 @@ func newClassState() classState {
 		map[uint32][]reservation.ClassName{}, map[uint32][]reservation.ClassName{},
 		map[allocationKey]reservation.SaleState{}, map[allocationKey]uint32{}, map[seatKey]reservation.Class{},
 		map[sectionKey]bool{}, map[uint32]reservation.LimitScope{}, map[sectionKey]reservation.SectionRanking{},
-		map[sectionKey][]uint64{}, nil,
+		map[sectionKey][]uint64{}, nil, map[uint32]bool{},
 	}
 }
 
@@ -41,7 +43,7 @@ func (s classState) cloneClasses() classState {
 		maps.Clone(s.allocations), maps.Clone(s.priceLevels), maps.Clone(s.allocationStates),
 		maps.Clone(s.poolCapacities), maps.Clone(s.seatClasses), maps.Clone(s.isClassified),
 		maps.Clone(s.limitScopes), maps.Clone(s.rankings), maps.Clone(s.formerGroups),
-		slices.Clone(s.countedTransfers),
+		slices.Clone(s.countedTransfers), maps.Clone(s.refusesAnonymous),
 	}
 }
 
@@ -165,7 +167,7 @@ func (m *Model) lookUpSaleSettings(event reservation.Event) reservation.Result {
 	case event.Operation == reservation.OperationLookupSaleSettings:
 		settings := reservation.SaleSettings{
 			AllocationCount: uint32(len(allocations)), PriceLevelCount: uint32(len(priceLevels) - 1),
-			LimitScope: m.limitScopes[event.Show],
+			LimitScope: m.limitScopes[event.Show], RequiresCustomerID: m.requiresCustomerID(event.Show),
 		}
 		for key := range m.isClassified {
 			if key.show == event.Show {

@@ -30,6 +30,10 @@ type GeneratorOptions struct {
 	HasShowSearches bool
 	// HasSeatChanges makes blocks and changes of capacities frequent, from the setup on.
 	HasSeatChanges bool
+	// HasRequiredCustomerIDs makes a part of the shows with a customer limit refuse holds without a customer ID.
+	HasRequiredCustomerIDs bool
+	// HasVoids turns a part of the requests with an operation ID into the voids of those IDs.
+	HasVoids bool
 }
 
 // NewRandomGeneratorOptions draws the options of a tiny inventory. It has at most 2 shows of
@@ -91,6 +95,7 @@ func (g *Generator) GenerateSetup() []reservation.Event {
 
 func (g *Generator) generateShow(show uint32) []reservation.Event {
 	events := []reservation.Event{reservation.NewCreateShow(show, g.drawCustomerLimit())}
+	events[0].Flags = g.drawAnonymousFlag()
 	for section := range uint32(g.options.SectionsPerShow) {
 		event := reservation.NewCreateSection(show, section, uint32(g.options.SeatsPerSection))
 		if section%3 == 2 {
@@ -137,6 +142,13 @@ func (g *Generator) drawCustomerLimit() uint32 {
 	return min(1+g.drawBelow(2*g.options.SeatsPerSection), reservation.MaxCustomerLimit)
 }
 
+func (g *Generator) drawAnonymousFlag() reservation.Flags {
+	if g.options.HasRequiredCustomerIDs && g.drawChance(50) {
+		return 0
+	}
+	return reservation.FlagAllowAnonymous
+}
+
 // GenerateRequest returns the events of one request. Some of them need the administrator role.
 func (g *Generator) GenerateRequest() []reservation.Event {
 	if g.drawChance(3) {
@@ -161,6 +173,9 @@ func (g *Generator) GenerateRequest() []reservation.Event {
 		g.addOperationID(events)
 	}
 	g.requests = append(g.requests[max(0, len(g.requests)+1-rememberedRequestCount):], slices.Clone(events))
+	if last := events[len(events)-1]; g.options.HasVoids && hasOperationID(last) && g.drawChance(10) {
+		return []reservation.Event{reservation.NewVoid(last)} // A redelivery of events may follow.
+	}
 	return events
 }
 
@@ -367,7 +382,7 @@ func (g *Generator) drawArguments(event *reservation.Event) {
 		if g.drawChance(20) {
 			event.Show = 0 // It may be deleted.
 		}
-		event.Flags = reservation.FlagPaused * reservation.Flags(g.drawBelow(2))
+		event.Flags = reservation.FlagPaused*reservation.Flags(g.drawBelow(2)) | g.drawAnonymousFlag()
 	case reservation.OperationCreateSection, reservation.OperationCreatePool, reservation.OperationSetCapacity:
 		event.Section = g.drawBelow(g.options.SectionsPerShow + 1)
 		event.Value = uint32(g.options.SeatsPerSection)
@@ -387,6 +402,10 @@ func (g *Generator) drawArguments(event *reservation.Event) {
 		}
 	case reservation.OperationSetCustomerLimit:
 		event.Value = g.drawCustomerLimit()
+		if g.options.HasRequiredCustomerIDs {
+			event.Flags = reservation.FlagAllowAnonymous*reservation.Flags(g.drawBelow(2)) |
+				reservation.FlagRequireCustomerID*reservation.Flags(g.drawBelow(2))
+		}
 	case reservation.OperationSetHoldLimit:
 		event.TimeoutSeconds = uint32(g.options.MaxTimeoutSeconds) - 1 + g.drawBelow(3)
 	case reservation.OperationSetSectionLabel, reservation.OperationSetSeatLabel,

@@ -181,17 +181,63 @@ func (m *Model) searchShow(event, hold reservation.Event) reservation.Result {
 			statuses = append(statuses, m.checkSale(hold, true))
 		}
 	}
+	if len(excludedHolds) > 0 {
+		return m.executeSectionHold(excludedHolds[0])
+	}
+	for _, hold := range m.listPoolHolds(event) {
+		status := m.checkSale(hold, true)
+		if status == reservation.StatusOK {
+			return m.holdPoolLine(hold)
+		}
+		statuses = append(statuses, status)
+	}
 	switch {
 	case len(statuses) == 0:
 		return newResult(reservation.StatusSectionNotFound)
-	case len(excludedHolds) > 0:
-		return m.executeSectionHold(excludedHolds[0])
 	case slices.Contains(statuses, reservation.StatusTemporarilyHeld):
 		return newResult(reservation.StatusTemporarilyHeld)
 	case slices.Contains(statuses, reservation.StatusOK):
 		return newResult(reservation.StatusNoAdjacentSeats)
 	}
 	return newResult(reservation.StatusSoldOut)
+}
+
+// listPoolHolds returns the event as a hold in each pool that it selects, by section ID, at each of its price levels.
+func (m *Model) listPoolHolds(event reservation.Event) (holds []reservation.Event) {
+	if _, hasGroup := event.GetSectionGroupHash(); hasGroup || m.rulesVersion < wire.RulesVersion6 {
+		return nil
+	}
+	for key, s := range m.sections {
+		if key.show == event.Show && s.isPool && isInSectionRange(event, key.section) {
+			for _, priceLevel := range m.listSearchedLevels(event) {
+				holds = append(holds, newSectionHold(event, key.section, priceLevel))
+			}
+		}
+	}
+	slices.SortStableFunc(holds, func(first, second reservation.Event) int {
+		return cmp.Compare(first.Section, second.Section)
+	})
+	return holds
+}
+
+// holdPoolLine gives the order line of hold the lowest ticket numbers that its reservation has not used.
+func (m *Model) holdPoolLine(hold reservation.Event) reservation.Result {
+	numbered := hold
+	numbered.Seat = 0
+	numbered, hasNumbers := m.renumberTickets(numbered, hold.ReservationID)
+	if !hasNumbers {
+		return newResult(reservation.StatusReservationFull)
+	}
+	return m.finishSectionHold(hold, m.createHolds(numbered, int(hold.Seat)))
+}
+
+// finishSectionHold completes the result of a hold that executeSale has not executed.
+func (m *Model) finishSectionHold(hold reservation.Event, result reservation.Result) reservation.Result {
+	if result.Status.IsSuccess() {
+		m.recordHold(hold, result.Seat, result.Status == reservation.StatusRepeated)
+		result.SetSection(hold.Section)
+	}
+	return result
 }
 
 func (m *Model) executeSectionHold(hold reservation.Event) reservation.Result {
@@ -211,13 +257,14 @@ func (m *Model) repeatShowSearch(event reservation.Event, oldest *ticket) reserv
 		hold := newSectionHold(event, oldest.section, priceLevel)
 		if !isSelected(hold, oldest.class) || !isInSectionRange(event, oldest.section) {
 			continue
-		} else if m.hasBeenInSectionGroup(event, oldest) {
-			return m.executeSectionHold(hold)
 		}
 		owned := m.findTickets(func(t *ticket) bool {
 			return t.isInLine(hold, int(event.Seat)) && t.isLive() && t.sectionKey == oldest.sectionKey
 		})
 		slices.SortFunc(owned, compareSeats)
+		if m.hasBeenInSectionGroup(event, oldest) {
+			return m.finishSectionHold(hold, m.answerRepeatedHold(hold, owned))
+		}
 		if len(m.formerGroups[oldest.sectionKey]) > maxFormerGroupCount &&
 			m.answerRepeatedHold(hold, owned).Status == reservation.StatusRepeated {
 			return newResult(reservation.StatusOperationIDRequired)

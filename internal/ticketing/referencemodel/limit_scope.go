@@ -45,3 +45,7 @@ func (m *Model) countCustomerTickets(event reservation.Event, id reservation.ID)
 	}
 	return count
 }
+
+func (m *Model) requiresCustomerID(show uint32) bool {
+	return m.shows[show].CustomerLimit != 0 && m.refusesAnonymous[show]
+}

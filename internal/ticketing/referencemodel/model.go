@@ -55,6 +55,7 @@ type ticket struct {
 	hasDefaultTimeout      bool
 	isDetached             bool // Its show is deleted.
 	isOfRulesVersion1      bool // Those rules have executed its hold.
+	hasOperationID         bool // The sale or the transfer that gave it to its reservation has one.
 	isMarkedTransfer       bool // Only in state.lostTickets: it was transferred from wire.RulesVersion5 on.
 }
 
@@ -285,7 +286,7 @@ func (m *Model) checkAccess(event reservation.Event) reservation.Status {
 		event.Operation == reservation.OperationTransferReservation && m.rulesVersion < wire.RulesVersion4,
 		m.rulesVersion < wire.RulesVersion4 && slices.Contains(showSearchOperations, event.Operation):
 		return reservation.StatusInvalidOperation
-	case event.Flags&reservation.FlagExpiredOnly != 0 && event.Operation != reservation.OperationReleaseReservation:
+	case event.Flags&reservation.FlagExpiredOnly != 0 && !m.acceptsLastFlag(event):
 		return reservation.StatusInvalidFlags
 	case event.Reserved != reservation.Event{}.Reserved && !hasRange && !hasGroup,
 		!event.OperationID.IsZero() && !event.Operation.TakesOperationID() && !hasLevels &&
@@ -297,12 +298,24 @@ func (m *Model) checkAccess(event reservation.Event) reservation.Status {
 	return reservation.StatusOK
 }
 
+// acceptsLastFlag reports whether the bit of reservation.FlagExpiredOnly has a meaning in the event.
+func (m *Model) acceptsLastFlag(event reservation.Event) bool {
+	requiresCustomerID := event.Operation == reservation.OperationSetCustomerLimit &&
+		event.Flags&reservation.FlagAllowAnonymous == 0
+	return event.Operation == reservation.OperationReleaseReservation ||
+		m.rulesVersion >= wire.RulesVersion6 && (event.IsVoid() || requiresCustomerID)
+}
+
 // executeEvent changes nothing if it rejects the event, except in transferOrder.
 func (m *Model) executeEvent(event reservation.Event) reservation.Result {
 	m.eventChannel = m.findChannel(event.ReservationID, m.channel)
 	switch status := m.checkAccess(event); {
 	case status != reservation.StatusOK:
 		return newResult(status)
+	case event.IsVoid() && event.ReservationID.IsZero():
+		return newResult(reservation.StatusInvalidReservationID)
+	case event.IsVoid():
+		return newResult(reservation.StatusReservationEnded)
 	case event.Operation == reservation.OperationTransferReservation:
 		return m.transferOrder(normalizeOrderEvent(event))
 	case event.Operation.IsWholeReservation():

@@ -67,6 +67,9 @@ func (m *Model) executeOrder(event reservation.Event) reservation.Result {
 	if result.Status.IsSuccess() {
 		result.State, result.Quantity = orderStates[event.Operation], uint16(len(addressed))
 	}
+	if result.State == reservation.SeatSold {
+		m.recordPayment(event, addressed)
+	}
 	if result.State == reservation.SeatHeld {
 		compareExpiries := func(a, b *ticket) int { return cmp.Compare(a.getShownExpiry(), b.getShownExpiry()) }
 		result.ExpiresAt = slices.MinFunc(addressed, compareExpiries).getShownExpiry()
@@ -151,7 +154,7 @@ func (m *Model) checkOrderTickets(event reservation.Event, tickets []*ticket) re
 		return reservation.StatusHoldExpired
 	case state != reservation.SeatFree && slices.ContainsFunc(tickets, m.isSuspended):
 		return reservation.StatusHoldSuspended
-	case state == reservation.SeatSold && hasOtherSale(event, tickets):
+	case state == reservation.SeatSold && (hasOtherSale(event, tickets) || m.isSecondPayment(event, tickets)):
 		return reservation.StatusAlreadyConfirmed
 	case state == reservation.SeatSold && m.hasCancelledHold(tickets):
 		return reservation.StatusShowCancelled

@@ -50,10 +50,19 @@ func (m *Model) describeConfirmation(event reservation.Event) confirmationKey {
 	return confirmationKey{event.ReservationID, m.channel, strings.Join(texts, "")}
 }
 
+// describeVoid returns the key under which reservation.NewVoid rejects the event.
+func (m *Model) describeVoid(event reservation.Event) confirmationKey {
+	void := reservation.NewVoid(event)
+	void.Show = 0
+	return confirmationKey{event.ReservationID, m.channel, string(eventview.ViewEventBytes([]reservation.Event{void}))}
+}
+
 // findVoidedConfirmation returns the index of the current chain's first event whose rejection is remembered, or -1.
 func (m *Model) findVoidedConfirmation() int {
 	return slices.IndexFunc(m.chain, func(event reservation.Event) bool {
-		return m.rejectedConfirmations[m.describeConfirmation(event)] > m.now
+		key := m.describeConfirmation(event)
+		return m.rejectedConfirmations[key] > m.now ||
+			key != confirmationKey{} && hasOperationID(event) && m.rejectedConfirmations[m.describeVoid(event)] > m.now
 	})
 }
 
@@ -70,12 +79,16 @@ var finalStatuses = []reservation.Status{
 	reservation.StatusClassMismatch, reservation.StatusShowCancelled, reservation.StatusHoldSuspended,
 	reservation.StatusCapacityInUse, reservation.StatusSectionConflict, reservation.StatusLabelConflict,
 	reservation.StatusShowInUse, reservation.StatusShowConflict, reservation.StatusSaleNotClosed,
-	reservation.StatusShowDeleted,
+	reservation.StatusShowDeleted, reservation.StatusCustomerIDRequired,
 }
 
 // recordRejection follows the rollback of the chain that event has broken.
 func (m *Model) recordRejection(event reservation.Event, status reservation.Status) {
 	if m.rulesVersion < wire.RulesVersion5 {
+		return
+	}
+	if event.IsVoid() && status == reservation.StatusReservationEnded {
+		m.rejectedConfirmations[m.describeVoid(event)] = m.now + m.retentionSeconds
 		return
 	}
 	recorded := event

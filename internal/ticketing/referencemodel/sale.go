@@ -153,7 +153,7 @@ func (m *Model) updateTickets(event reservation.Event) reservation.Result {
 	switch operation := event.Operation; {
 	case !event.CustomerID.IsZero() && event.CustomerID != owned[0].customerID:
 		return newResult(reservation.StatusCustomerMismatch)
-	case operation == reservation.OperationConfirm && hasOtherSale(event, owned):
+	case operation == reservation.OperationConfirm && (hasOtherSale(event, owned) || m.isSecondPayment(event, owned)):
 		return newResult(reservation.StatusAlreadyConfirmed)
 	case operation == reservation.OperationConfirm && m.hasCancelledHold(owned):
 		return newResult(reservation.StatusShowCancelled)
@@ -166,6 +166,7 @@ func (m *Model) updateTickets(event reservation.Event) reservation.Result {
 				t.replaceUserData(event)
 			}
 		}
+		m.recordPayment(event, owned)
 		return describeTickets(getChangeStatus(hasHeld), owned[0], event.Quantity)
 	case operation == reservation.OperationRefund && hasHeld:
 		return newResult(reservation.StatusNotConfirmed)
@@ -253,6 +254,8 @@ func (m *Model) checkRecipient(event reservation.Event, id reservation.ID, added
 		return reservation.StatusCustomerMismatch
 	case len(kept)+len(seats) > reservation.MaxReservationSeatCount:
 		return reservation.StatusReservationFull
+	case event.Operation.IsHold() && event.CustomerID.IsZero() && m.requiresCustomerID(event.Show):
+		return reservation.StatusCustomerIDRequired
 	case limit != 0 && addedCount > 0 && m.countCustomerTickets(event, id)+addedCount > limit:
 		return reservation.StatusCustomerLimitExceeded
 	}

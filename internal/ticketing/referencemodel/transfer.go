@@ -36,10 +36,10 @@ func (m *Model) findReceived(event reservation.Event) []*ticket {
 	return received
 }
 
-// renumberTransfer returns the event with the seats that its tickets get in the target.
-func (m *Model) renumberTransfer(event reservation.Event) (reservation.Event, bool) {
+// renumberTickets returns the event with the seats that its tickets get in reservation id.
+func (m *Model) renumberTickets(event reservation.Event, id reservation.ID) (reservation.Event, bool) {
 	used := slices.DeleteFunc(slices.Concat(m.tickets, m.lostTickets), func(t ticket) bool {
-		return t.reservationID != event.TargetReservationID
+		return t.reservationID != id
 	})
 	isUnused := func(candidate reservation.Event) bool {
 		seats := listSeats(candidate)
@@ -58,13 +58,16 @@ func (m *Model) renumberTransfer(event reservation.Event) (reservation.Event, bo
 
 func (m *Model) transferSeats(event reservation.Event) reservation.Result {
 	source, received := m.findOwned(event, event.ReservationID), m.findReceived(event)
-	renumbered, hasNumbers := m.renumberTransfer(event)
+	renumbered, hasNumbers := m.renumberTickets(event, event.TargetReservationID)
 	switch status := m.checkOwnership(event); {
 	case received != nil && received[0].customerID != event.CustomerID:
 		return newResult(reservation.StatusCustomerMismatch)
-	case received != nil && hasOtherSale(event, received):
+	case received != nil && (hasOtherSale(event, received) || m.isSecondTransfer(event, received)):
 		return newResult(reservation.StatusReservationConflict)
 	case received != nil:
+		for _, t := range received {
+			t.hasOperationID = t.hasOperationID || m.namesPayment(event)
+		}
 		return describeTickets(reservation.StatusRepeated, received[0], event.Quantity)
 	case status != reservation.StatusOK:
 		return newResult(status)
@@ -90,7 +93,7 @@ func (m *Model) transferSeats(event reservation.Event) reservation.Result {
 		copied := *t
 		copied.reservationID, copied.customerID = event.TargetReservationID, event.CustomerID
 		copied.seat, copied.line, copied.holdQuantity = renumbered.Seat+uint32(offset), noLine, 0
-		copied.isOfRulesVersion1 = false
+		copied.isOfRulesVersion1, copied.hasOperationID = false, m.namesPayment(event)
 		copied.replaceUserData(event)
 		copied.transfer = transferKey{t.seatKey, event.ReservationID, event.TargetReservationID}
 		copied.channel = m.findChannel(event.TargetReservationID, t.channel)

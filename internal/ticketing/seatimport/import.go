@@ -22,6 +22,8 @@ type ImportOptions struct {
 	Show             uint32
 	CustomerLimit    *uint32
 	HoldLimitSeconds *uint32
+	// AllowsAnonymous is the argument of reservation.Event.WithAnonymousHolds. It needs CustomerLimit.
+	AllowsAnonymous *bool
 	// IsPaused pauses the sale before the first change, and leaves it paused.
 	IsPaused bool
 	// Unblocks puts existing blocked seats on sale if their line has blocked=no. It is off by default, because

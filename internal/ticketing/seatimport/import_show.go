@@ -39,7 +39,11 @@ func (im *importer) raiseGeneration(ctx context.Context) error {
 
 func (im *importer) buildSettingEvents() (events []reservation.Event) {
 	if im.CustomerLimit != nil {
-		events = append(events, reservation.NewSetCustomerLimit(im.Show, *im.CustomerLimit))
+		event := reservation.NewSetCustomerLimit(im.Show, *im.CustomerLimit)
+		if im.AllowsAnonymous != nil {
+			event = event.WithAnonymousHolds(*im.AllowsAnonymous)
+		}
+		events = append(events, event)
 	}
 	if im.HoldLimitSeconds != nil {
 		events = append(events, reservation.NewSetHoldLimit(im.Show, *im.HoldLimitSeconds))

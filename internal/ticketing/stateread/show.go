@@ -32,6 +32,7 @@ func readShow(ctx context.Context, state replicaState, query Query, answer *Answ
 	}
 	availability, show := counts.BuildAvailability(), &Show{Settings: settings.GetShow()}
 	show.SaleSettings.LimitScope = saleSettings.GetSaleSettings().LimitScope
+	show.SaleSettings.RequiresCustomerID = saleSettings.GetSaleSettings().RequiresCustomerID
 	if show.SaleSettings.Allocations = availability.Allocations; availability.Allocations == nil {
 		show.SaleSettings.Allocations = []client.Allocation{
 			{Name: reservation.PublicAllocation, SaleState: reservation.SaleOpen},

@@ -122,7 +122,9 @@ func (tour *modelTour) createVenue() {
 		show, section := tourLayout.LocateSection(index)
 		creation := reservation.NewCreateSection(show, section, tourLayout.SeatsPerSection)
 		creation.Quantity = uint16(tourLayout.SeatsPerRow)
-		tour.executeEvents(false, reservation.NewCreateShow(show, tourLayout.CustomerLimit), creation)
+		// The faults that ignore the limit remove the customer IDs.
+		tour.executeEvents(false, reservation.NewCreateShow(show, tourLayout.CustomerLimit).WithAnonymousHolds(true),
+			creation)
 		for rangeIndex, seats := range []reservation.Seats{{Seat: 0, Quantity: 20}, {Seat: 20, Quantity: 25}} {
 			seats.Show, seats.Section = show, section
 			class := tourLayout.GetClass(section, uint32(rangeIndex))

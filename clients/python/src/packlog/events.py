@@ -279,6 +279,8 @@ class LookupSectionRanking(Event, frozen=True, kw_only=True, tag="lookup_section
 class CreateShow(Event, frozen=True, kw_only=True, tag="create_show"):
     is_privileged = True
     show: int
+    allow_anonymous: bool | None = None
+    """Lets a show with a customer limit accept holds without customer_id."""
     customer_limit: int | None = None
     """Held plus sold seats per customer; 0 is unlimited."""
     hold_limit_seconds: int | None = None
@@ -326,6 +328,8 @@ class SetCustomerLimit(Event, frozen=True, kw_only=True, tag="set_customer_limit
     show: int
     customer_limit: int
     """Held plus sold seats per customer; 0 is unlimited."""
+    allow_anonymous: bool | None = None
+    """Lets a show with a customer limit accept holds without customer_id."""
 
 
 class SetHoldLimit(Event, frozen=True, kw_only=True, tag="set_hold_limit"):

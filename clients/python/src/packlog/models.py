@@ -39,6 +39,8 @@ class Change(Struct, frozen=True, kw_only=True):
     operation: str
     accessible: bool = False
     allocation: str | None = None
+    allow_anonymous: bool = False
+    """Lets a show with a customer limit accept holds without customer_id."""
     capacity: int | None = None
     channel: int | None = None
     count_transfers: bool = False
@@ -393,6 +395,7 @@ class Show(Struct, frozen=True, kw_only=True):
     limit_group: int | None = None
     price_levels: Sequence[str] = ()
     """In the order of preference within each section. hold_in_show takes a set."""
+    requires_customer_id: bool = False
 
 
 class ShowAvailability(Struct, frozen=True, kw_only=True):
@@ -468,6 +471,7 @@ class Status(_OpenEnum):
     CHANNEL_MISMATCH = "channel_mismatch"
     RESERVATION_ID_TOO_OLD = "reservation_id_too_old"
     HELD_SEAT_LIMIT_EXCEEDED = "held_seat_limit_exceeded"
+    CUSTOMER_ID_REQUIRED = "customer_id_required"
     WORK_LIMIT_EXCEEDED = "work_limit_exceeded"
     SHOW_CONFLICT = "show_conflict"
     SALE_NOT_CLOSED = "sale_not_closed"

@@ -694,6 +694,11 @@ public final class Events {
       setField("show", show);
     }
 
+    /** Lets a show with a customer limit accept holds without customer_id. */
+    public CreateShow withAllowAnonymous(boolean value) {
+      return (CreateShow) copyWithField("allow_anonymous", value);
+    }
+
     /** Held plus sold seats per customer; 0 is unlimited. */
     public CreateShow withCustomerLimit(long value) {
       return (CreateShow) copyWithField("customer_limit", value);
@@ -788,6 +793,11 @@ public final class Events {
       super("set_customer_limit", Kind.ADMINISTRATION);
       setField("show", show);
       setField("customer_limit", customerLimit);
+    }
+
+    /** Lets a show with a customer limit accept holds without customer_id. */
+    public SetCustomerLimit withAllowAnonymous(boolean value) {
+      return (SetCustomerLimit) copyWithField("allow_anonymous", value);
     }
   }
 

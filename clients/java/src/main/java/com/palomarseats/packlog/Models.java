@@ -32,6 +32,7 @@ public final class Models {
       @JsonProperty(value = "operation", required = true) String operation,
       @JsonProperty("accessible") boolean accessible,
       @JsonProperty("allocation") String allocation,
+      @JsonProperty("allow_anonymous") boolean allowAnonymous,
       @JsonProperty("capacity") Long capacity,
       @JsonProperty("channel") Integer channel,
       @JsonProperty("count_transfers") boolean countTransfers,
@@ -345,7 +346,8 @@ public final class Models {
       @JsonProperty("allocations") List<Allocation> allocations,
       @JsonProperty("count_transfers") boolean countTransfers,
       @JsonProperty("limit_group") Long limitGroup,
-      @JsonProperty("price_levels") List<String> priceLevels) {}
+      @JsonProperty("price_levels") List<String> priceLevels,
+      @JsonProperty("requires_customer_id") boolean requiresCustomerId) {}
 
   /** The schema {@code ShowAvailability}. */
   public record ShowAvailability(
@@ -418,6 +420,7 @@ public final class Models {
     @JsonProperty("channel_mismatch") CHANNEL_MISMATCH,
     @JsonProperty("reservation_id_too_old") RESERVATION_ID_TOO_OLD,
     @JsonProperty("held_seat_limit_exceeded") HELD_SEAT_LIMIT_EXCEEDED,
+    @JsonProperty("customer_id_required") CUSTOMER_ID_REQUIRED,
     @JsonProperty("work_limit_exceeded") WORK_LIMIT_EXCEEDED,
     @JsonProperty("show_conflict") SHOW_CONFLICT,
     @JsonProperty("sale_not_closed") SALE_NOT_CLOSED,
