@@ -128,8 +128,10 @@ type search struct {
 	initialRules, checkedRules wire.RulesVersion
 	store                      *arraystore.Store
 	machine                    *inventory.Machine
-	historyCount               int
-	violations                 [][]string
+	// checksPayments adds the properties of a paymentLedger.
+	checksPayments bool
+	historyCount   int
+	violations     [][]string
 }
 
 // execution is the state of one history.
@@ -139,6 +141,7 @@ type execution struct {
 	now          time.Duration
 	holders      map[ticketKey]*step
 	isFinal      map[*step]bool
+	payments     paymentLedger
 }
 
 // replayHistory reports whether the last step of history has an effect, and whether that violates the property.
@@ -146,7 +149,10 @@ func (s *search) replayHistory(history []*step) (hasEffect, isViolation bool) {
 	s.historyCount++
 	s.store.Reset()
 	s.machine.ReloadState()
-	e := execution{New(s.machine), s.initialRules, 1_800_000_000 * time.Second, map[ticketKey]*step{}, map[*step]bool{}}
+	e := execution{
+		auditor: New(s.machine), rulesVersion: s.initialRules, now: 1_800_000_000 * time.Second,
+		holders: map[ticketKey]*step{}, isFinal: map[*step]bool{},
+	}
 	s.machine.AdvanceTime(int64(e.now), e.rulesVersion)
 	for show := range uint32(showCount) {
 		e.auditor.executeEvents(true, reservation.NewCreateShow(show, 0),
@@ -154,14 +160,23 @@ func (s *search) replayHistory(history []*step) (hasEffect, isViolation bool) {
 	}
 	for index, current := range history {
 		wasFinal := e.isFinal[current]
-		hasEffect = s.executeStep(&e, current, uint32(60-index))
-		isViolation = hasEffect && wasFinal && e.rulesVersion == s.checkedRules
+		var results []reservation.Result
+		results, hasEffect = s.executeStep(&e, current, uint32(60-index))
+		isViolation = hasEffect && wasFinal
+		if s.checksPayments {
+			changes := s.machine.GetChanges()
+			isNew, isWrong := e.payments.recordStep(current, results, changes, e.rulesVersion == s.checkedRules)
+			hasEffect, isViolation = hasEffect || isNew, isViolation || isWrong
+		}
+		isViolation = isViolation && e.rulesVersion == s.checkedRules
 	}
 	return hasEffect, isViolation
 }
 
 // executeStep takes timeoutSeconds because a caller may compute it again for each delivery.
-func (s *search) executeStep(e *execution, current *step, timeoutSeconds uint32) (hasEffect bool) {
+func (s *search) executeStep(
+	e *execution, current *step, timeoutSeconds uint32,
+) (results []reservation.Result, hasEffect bool) {
 	switch current {
 	case upgradeStep:
 		hasEffect, e.rulesVersion = e.rulesVersion != s.checkedRules, s.checkedRules
@@ -173,7 +188,7 @@ func (s *search) executeStep(e *execution, current *step, timeoutSeconds uint32)
 	for index := range events {
 		events[index].TimeoutSeconds = timeoutSeconds
 	}
-	e.auditor.executeEvents(len(events) > 0 && events[0].Operation.IsPrivileged(), events...)
+	results = e.auditor.executeEvents(len(events) > 0 && events[0].Operation.IsPrivileged(), events...)
 	for _, change := range s.machine.GetChanges() {
 		hasEffect = true
 		event := change.Event
@@ -187,7 +202,7 @@ func (s *search) executeStep(e *execution, current *step, timeoutSeconds uint32)
 		default:
 		}
 	}
-	return hasEffect
+	return results, hasEffect
 }
 
 // extendHistory tries each step after history, and continues after those that have an effect.
@@ -215,7 +230,7 @@ func runSearch(t *testing.T, alphabet []*step, initialRules, checkedRules wire.R
 	machine.SetChangeRecording(true)
 	s := search{
 		alphabet: alphabet, initialRules: initialRules, checkedRules: checkedRules,
-		store: store, machine: machine,
+		store: store, machine: machine, checksPayments: slices.ContainsFunc(alphabet, isVoid),
 	}
 	s.extendHistory(nil, depth)
 	t.Logf("%d histories, %d violations", s.historyCount, len(s.violations))
