@@ -79,6 +79,8 @@ func newBenchCommand() *cobra.Command {
 	flags.BoolVar(&f.hasNoTLS, "no-tls", false, "the same as --tls=false")
 	flags.StringVar((*string)(&options.Transport), "transport", string(client.TransportAuto),
 		"`protocol` of the clients: auto, tcp or udp")
+	flags.BoolVar(&options.HasSocketPerClient, "socket-per-client", false,
+		"give each UDP client its own socket, as in a run with faults or on a running cluster")
 	flags.BoolVar(&options.FindMaxRate, "find-max-rate", false,
 		fmt.Sprintf("search for the highest rate with p99 <= %d ms", report.MaxSearchP99Ms))
 	flags.DurationVar(&options.ConfirmationDuration, "confirmation-duration", 20*time.Second,

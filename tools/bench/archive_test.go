@@ -21,8 +21,8 @@ func TestRestoreCheckFindsAnotherStateAndAMissingArchive(t *testing.T) {
 	c := &coordinator{options: options, workload: w, cluster: cluster}
 	_, err = c.saveBackup(ctx, initialBackupName)
 	require.NoError(t, err)
-	manager, err := venue.Connect(ctx, cluster.local.GetClientConfig(), venue.NewLayout(w.Inventory, 1), 0,
-		func(*history.Chunk) {})
+	manager, err := venue.Connect(ctx, cluster.local.GetClientConfig(), venue.NewLayout(w.Inventory, 1),
+		venue.Catalog{}, 0, func(*history.Chunk) {})
 	require.NoError(t, err)
 	require.NoError(t, manager.CreateShows(ctx))
 	beforeSales, err := cluster.local.CompareStateHashes(ctx)

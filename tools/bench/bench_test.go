@@ -81,6 +81,20 @@ func requireEveryCheck(t *testing.T, result *report.Report) {
 	}
 }
 
+func requireProcessesOfRoles(t *testing.T, result *report.Report, roles ...measure.Role) {
+	t.Helper()
+	var processes []measure.Process
+	for _, phase := range result.Phases {
+		processes = append(processes, phase.Processes...)
+	}
+	for _, role := range roles {
+		hasRole := func(process measure.Process) bool { return process.Role == role.String() }
+		if !slices.ContainsFunc(processes, hasRole) {
+			t.Errorf("the processes are %+v, expected one with the role %v", processes, role)
+		}
+	}
+}
+
 func TestSmokeSurvivesThePrimaryBeingKilled(t *testing.T) {
 	for replicaCount := workload.MinReplicaCount; replicaCount <= workload.MaxReplicaCount; replicaCount++ {
 		t.Run(fmt.Sprint(replicaCount, " replicas"), func(t *testing.T) {
@@ -247,8 +261,10 @@ func TestRemoteWorkersDriveARunningClusterTwice(t *testing.T) {
 					worker.Options{ThreadCount: 1 + index%2})
 			})
 		}
-		requireEveryCheck(t, requirePass(t, Options{Workload: w, RunningCluster: cluster.Config, IsExclusive: true,
-			WorkerListener: listener, WorkerCount: workerCount}))
+		result := requirePass(t, Options{Workload: w, RunningCluster: cluster.Config, IsExclusive: true,
+			WorkerListener: listener, WorkerCount: workerCount})
+		requireEveryCheck(t, result)
+		requireProcessesOfRoles(t, result, measure.RoleReplica, measure.RoleGateway, measure.RoleCoordinator)
 		if err := workers.Wait(); err != nil {
 			t.Fatal(err)
 		}

@@ -59,7 +59,8 @@ func startLocalCluster(ctx context.Context, options *Options, p plan) (*targetCl
 		// A long run without an archive would otherwise fill the disk.
 		overrides = append(overrides, fmt.Sprint("delete_unarchived_events=", !w.HasArchive))
 	} else {
-		maxSeatCount := max(defaults.MaxSeatCount, 2*w.Inventory.GetSeatCount())
+		neededCount := 2*w.Inventory.GetSeatCount() + w.Inventory.Catalog.GetSeatCount()
+		maxSeatCount := min(max(defaults.MaxSeatCount, neededCount), workload.MaxSeatCount)
 		overrides = append(overrides, fmt.Sprint("limits.max_seat_count=", maxSeatCount))
 	}
 	if w.HasArchive {

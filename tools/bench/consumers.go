@@ -77,10 +77,12 @@ func (c *coordinator) readSnapshot(ctx context.Context, origin time.Duration, dr
 }
 
 // waitForInitialSales waits until every local replica has executed the sales of inventory.initial_sold_fraction, if a
-// snapshot is due. The snapshot of a lagging replica would omit them.
+// snapshot is due. The snapshot of a lagging replica would omit them. It also does so after a catalog, whose setup
+// can leave a replica far behind.
 func (c *coordinator) waitForInitialSales(ctx context.Context) error {
-	if c.workload.Consumers.SnapshotAtS == 0 || c.workload.Inventory.InitialSoldFraction == 0 ||
-		c.cluster.local == nil {
+	inventory := &c.workload.Inventory
+	if c.cluster.local == nil || inventory.Catalog.ShowCount == 0 &&
+		(c.workload.Consumers.SnapshotAtS == 0 || inventory.InitialSoldFraction == 0) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, agreementTimeout)

@@ -195,7 +195,7 @@ func (c *coordinator) prepareRun(ctx context.Context) error {
 		ClientCount: w.Clients.Count, SeatCount: w.Inventory.GetSeatCount(), WorkerCount: p.workerCount,
 		ThreadCount: c.workers.getThreadCount(),
 		CPUCount:    runtime.NumCPU(), IsNullServer: options.IsNullServer, HasTLS: c.cluster.credentialPath != "",
-		Overrides: options.Overrides,
+		Overrides: options.Overrides, SharesSockets: options.sharesSockets(), NodeExecutable: options.NodeExecutable,
 		Transport: string(options.Transport), Replication: c.cluster.replication,
 		ConsumerCount: options.getConsumerCount(), HasArchive: w.HasArchive, SendsPacks: options.SendsPacks,
 	}
@@ -208,6 +208,7 @@ func (c *coordinator) prepareRun(ctx context.Context) error {
 		return fmt.Errorf("set up the venue: %w", err)
 	}
 	c.startSampling(ctx)
+	c.startSamplingResources(ctx, p)
 	if err := c.connectClients(ctx, layout); err != nil {
 		return err
 	}
@@ -252,61 +253,13 @@ func (c *coordinator) startWorkers(ctx context.Context, p plan) error {
 	return c.workers.waitForWorkers(ctx, cmp.Or(c.options.WorkerTimeout, defaultWorkerTimeout))
 }
 
-func (c *coordinator) createVenue(ctx context.Context, layout venue.Layout) (err error) {
-	// The coordinator's own requests are the last stream.
-	streamIndex := c.workers.getThreadCount()
-	shape := history.Shape{
-		SeatCount: int(layout.GetSeatCount()), ClientCount: c.workload.Clients.Count, StreamCount: streamIndex + 1,
-		IsExclusive: c.cluster.local != nil || c.options.IsExclusive,
-		SeatsPerRow: uint16(layout.SeatsPerRow), PriceRangeCount: uint8(layout.PriceLevelsPerSection),
-		PriceLevelCount: uint8(layout.PriceLevelCount), HasHTTPClients: c.workload.Clients.CountHTTPClients() > 0,
-		CustomerLimit: layout.CustomerLimit, SeatsPerShow: layout.SectionsPerShow * layout.SeatsPerSection,
-	}
-	for _, phase := range c.workload.Phases {
-		shape.HasExpiry = shape.HasExpiry || phase.Traffic.HoldTimeoutS != 0
-		if mix := phase.Traffic.OperationMix; mix.HoldBestAvailable+mix.HoldInShow+mix.LookupAvailability > 0 ||
-			c.workload.Readers.ShowReadsPerS > 0 {
-			shape.SeatsPerSection = int(layout.SeatsPerSection)
-		}
-	}
-	if c.options.isEventLog() {
-		shape.IsEventLog, shape.SeatCount, shape.SeatsPerSection, shape.HasExpiry = true, 1, 0, false
-	}
-	c.pipeline, err = newPipeline(c.options, shape, c.restoreCPUs != nil)
-	if err != nil {
-		return err
-	}
-	c.workers.sink.Store(&chunkSink{c.pipeline.shape, c.pipeline.addChunk})
-	if err := c.startConsumers(ctx, layout); err != nil {
-		return err
-	}
-	if c.options.isEventLog() {
-		// An event log has no venue, so the coordinator sends no request.
-		c.pipeline.addChunk(&history.Chunk{StreamIndex: uint32(streamIndex), Watermark: history.EndOfStream})
-		return nil
-	}
-	config := client.Config{
-		Addresses: c.cluster.addresses, CredentialFile: c.cluster.credentialPath, RequestTimeout: agreementTimeout,
-		Transport: client.TransportTCP,
-	}
-	c.venue, err = venue.Connect(ctx, config, layout, uint32(streamIndex), c.pipeline.addChunk)
-	if err != nil || c.options.IsNullServer {
-		return err
-	}
-	if err := c.venue.CreateShows(ctx); err != nil {
-		return err
-	}
-	if err := c.venue.SellSeats(ctx, c.workload.Inventory.InitialSoldFraction, c.workload.Seed); err != nil {
-		return err
-	}
-	return c.waitForInitialSales(ctx)
-}
-
 func (c *coordinator) connectClients(ctx context.Context, layout venue.Layout) error {
 	assignment := generator.Assignment{
-		Seed: c.workload.Seed, Clients: c.workload.Clients, Layout: layout, Addresses: c.cluster.addresses,
+		Seed: c.workload.Seed, Clients: c.workload.Clients, Layout: layout, Catalog: c.getCatalog(),
+		Addresses:          c.cluster.addresses,
 		HasLoopbackSources: c.cluster.local != nil, IsNullServer: c.options.IsNullServer,
-		Transport: c.options.Transport, IsEventLog: c.options.isEventLog(),
+		SharesSockets: c.options.sharesSockets(),
+		Transport:     c.options.Transport, IsEventLog: c.options.isEventLog(),
 		Readers: c.workload.Readers, HTTPAddresses: c.cluster.httpAddresses,
 		FlushInterval: localFlushInterval, CoalescingInterval: generatorCoalescingInterval,
 	}
@@ -487,6 +440,9 @@ func (c *coordinator) finishHistory(ctx context.Context) error {
 	}
 	if err := c.venue.ReadSeats(ctx, slices.Values(uncertainSeats)); err != nil {
 		return fmt.Errorf("read the final state: %w", err)
+	}
+	if err := c.checkCatalog(ctx); err != nil {
+		return err
 	}
 	return c.waitForConsumers(ctx)
 }

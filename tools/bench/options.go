@@ -37,6 +37,9 @@ type Options struct {
 	HasRandomFaults bool
 	// Transport is that of the load's clients. Empty means the default of the Go client.
 	Transport clientcore.Transport
+	// HasSocketPerClient keeps the datagram clients of a thread from sharing a socket. It is off because it costs the
+	// generator CPU time; turn it on to compare with a distributed run (journal/10023-generator-sockets.md).
+	HasSocketPerClient bool
 	// IsNullServer selects gateways that answer at once. Their results cannot be checked.
 	IsNullServer bool
 	// SendsPacks makes each generator thread send packs straight to the replicas of the local cluster.
@@ -87,6 +90,12 @@ type Options struct {
 
 func (options *Options) hasRunningCluster() bool {
 	return len(options.Addresses) > 0 || options.RunningCluster != nil
+}
+
+// sharesSockets is false if a client may need an ICMP error or a socket buffer of its own, or must be routed by its port.
+func (options *Options) sharesSockets() bool {
+	return !options.HasSocketPerClient && !options.hasRunningCluster() && !options.hasFaults() &&
+		options.Transport != clientcore.TransportTCP && !options.Workload.Clients.HasMisbehavingGroup()
 }
 
 func (options *Options) validate() error {

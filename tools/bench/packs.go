@@ -4,23 +4,20 @@ import (
 	"cmp"
 	"errors"
 	"math"
-	"slices"
 
 	"github.com/palomar-seats/packlog/internal/network/eventloop"
-	"github.com/palomar-seats/packlog/tools/bench/workload"
 )
 
 // packedRequestsPerSPerThread leaves a thread that sends its own packs about half idle.
 const packedRequestsPerSPerThread = 500_000
 
 func (options *Options) validatePacks() error {
-	isMisbehaving := func(group workload.Group) bool { return group.Behavior != workload.BehaviorNormal }
 	switch {
 	case !options.SendsPacks:
 	case options.hasRunningCluster() || options.IsNullServer || options.GatewayCount != nil:
 		return errors.New("--packs needs a local cluster with replicas, and takes no gateway count")
 	case options.HasRandomFaults || len(options.Workload.Faults) > 0 && !options.FindMaxRate ||
-		slices.ContainsFunc(options.Workload.Clients.Groups, isMisbehaving):
+		options.Workload.Clients.HasMisbehavingGroup():
 		return errors.New("--packs needs a workload without faults whose groups have behavior normal")
 	case options.Workload.Clients.CallTimeoutMs != 0:
 		return errors.New("--packs needs a workload without clients.call_timeout_ms")

@@ -62,9 +62,7 @@ func (c *coordinator) startSampling(ctx context.Context) {
 		usageInterval = localUsageInterval
 	}
 	for _, id := range c.cluster.nodeIDs {
-		role := measure.RoleGateway
 		if id.Kind == config.KindReplica {
-			role = measure.RoleReplica
 			c.samplers.addTask(ctx, statusInterval, func(ctx context.Context) { c.sampleStatus(ctx, id) })
 		}
 		// A remote node's CPU time starts at zero again when it restarts.
@@ -79,7 +77,7 @@ func (c *coordinator) startSampling(ctx context.Context) {
 			}
 			lastCPUTime = sample.CPUTime
 			sample.Time, sample.CPUTime = eventloop.ReadClock(), sample.CPUTime+earlierCPUTime
-			c.samples.AddUsage(role, id.Index, sample)
+			c.samples.AddUsage(getNodeRole(id), id.Index, sample)
 		})
 	}
 }

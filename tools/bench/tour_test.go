@@ -11,6 +11,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/node/credentials"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/tools/bench/measure"
 	"github.com/palomar-seats/packlog/tools/bench/workload"
 	"github.com/palomar-seats/packlog/tools/checker"
 	"github.com/palomar-seats/packlog/tools/localcluster"
@@ -161,4 +162,22 @@ func TestCallsTimeOutAndAreRepeated(t *testing.T) {
 		{Metric: workload.MetricLateExecutionFraction, Min: new(0.0), Max: new(1.0)},
 	}
 	requireEveryCheck(t, requirePass(t, Options{Workload: w, HasTLS: true}))
+}
+
+func TestCatalogStandsBesideOrdersInTwoShows(t *testing.T) {
+	t.Parallel()
+	w := loadShortTour(t)
+	w.Inventory.ShowCount, w.Inventory.LimitGroupSize, w.Readers.CustomerListsPerS = 3, 2, 50
+	w.Inventory.Catalog = workload.Catalog{ShowCount: 7, SectionsPerShow: 3, SeatsPerSection: 64, SoldFraction: 0.5}
+	for index := range w.Phases {
+		w.Phases[index].Traffic.Checkout.SecondShowFraction = 0.5
+	}
+	result := requirePass(t, Options{Workload: w, HasTLS: true})
+	requireEveryCheck(t, result)
+	requireProcessesOfRoles(t, result, measure.RoleReplica, measure.RoleGateway, measure.RoleGenerator,
+		measure.RoleConsumer)
+	if details := result.CheckDetails; details.CatalogSeatCount != w.Inventory.Catalog.GetSeatCount() ||
+		min(details.CustomerListCount, details.SecondHoldCount) == 0 {
+		t.Errorf("the run has %+v, expected every seat of the catalog, lists and second holds", details)
+	}
 }

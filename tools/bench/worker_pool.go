@@ -182,6 +182,9 @@ func (pool *workerPool) handleMessage(handle *workerHandle) error {
 	if message.Usage != nil {
 		pool.samples.AddUsage(pool.role, handle.index, *message.Usage)
 	}
+	if message.Resources != nil {
+		pool.samples.AddResources(pool.role, handle.index, *message.Resources)
+	}
 	switch {
 	case message.Chunk != nil:
 		pool.sink.Load().addChunk(message.Chunk)

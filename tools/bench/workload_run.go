@@ -187,11 +187,12 @@ func (run *workloadRun) fillReport() {
 	run.waitForSamples()
 	run.setOverallSummary(run.summarizeScope(run.getWholeScope(), measure.NoTarget))
 	for index, phase := range run.workload.Phases {
-		metrics := run.summarizeScope(run.getPhaseScope(index), measure.NoTarget).Metrics
+		summary := run.summarizeScope(run.getPhaseScope(index), measure.NoTarget)
+		metrics, interval := summary.Metrics, measure.Interval{Start: summary.Start, End: summary.End}
 		run.report.Phases = append(run.report.Phases, report.Phase{
 			Name: phase.Name, StartS: run.workload.GetPhaseStart(index).Seconds(), DurationS: phase.DurationS,
-			RequestsPerS: phase.RequestsPerS,
-			Metrics:      metrics, IsGeneratorLate: !hasSimultaneousArrivals(phase) && report.IsGeneratorLate(metrics),
+			RequestsPerS: phase.RequestsPerS, Processes: run.describeProcesses(interval),
+			Metrics: metrics, IsGeneratorLate: !hasSimultaneousArrivals(phase) && report.IsGeneratorLate(metrics),
 		})
 	}
 	run.report.Faults = run.injector.results

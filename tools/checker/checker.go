@@ -100,6 +100,12 @@ func (checker *Checker) AddChunk(chunk *history.Chunk) {
 			checker.result.RepeatedReplyCount++
 		case history.IncidentIdenticalReply:
 			checker.result.RepeatedReplyCount++
+		case history.IncidentWrongList:
+			checker.result.AddViolation(CheckRealTime,
+				"the list of a customer's tickets that was scheduled at %v differs from the catalog", incident.Time)
+			checker.result.CustomerListCount++
+		case history.IncidentCorrectList:
+			checker.result.CustomerListCount++
 		default:
 		}
 	}
@@ -178,6 +184,9 @@ func (checker *Checker) replayRequest(acknowledged *acknowledgedRequest) {
 	}
 	if checker.shape.HasExpiry {
 		checker.seats.observeTime(acknowledged)
+	}
+	if acknowledged.events[0].Flags&history.EventAddsToOrder != 0 {
+		checker.result.SecondHoldCount++
 	}
 	switch first := &acknowledged.events[0]; {
 	case first.IsRedelivered():

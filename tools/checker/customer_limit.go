@@ -1,11 +1,13 @@
 package checker
 
 import (
+	"slices"
+
 	"github.com/palomar-seats/packlog/reservation"
 	"github.com/palomar-seats/packlog/tools/checker/history"
 )
 
-// customerState describes the customer of a client's latest hold. No earlier customer gets another hold.
+// customerState describes the customer of a client's latest new order.
 type customerState struct {
 	// acquiredSeats lists the seats that the customer has held at some time.
 	acquiredSeats []acquiredSeat
@@ -28,26 +30,29 @@ func (checker *Checker) updateCustomer(acknowledged *acknowledgedRequest, follow
 	if !request.Operation.IsHold() || event.IsRedelivered() {
 		return nil
 	}
-	if event.Flags&history.EventRetried != 0 {
-		// The client may have sent holds for other customers since the first attempt.
+	isOfOrder := func(seat acquiredSeat) bool { return seat.owner == event.Owner }
+	switch addsToOrder := event.Flags&history.EventAddsToOrder != 0; {
+	case event.Flags&history.EventRetried != 0, addsToOrder && !slices.ContainsFunc(customer.acquiredSeats, isOfOrder):
+		// The client may have sent holds for other customers since this one's.
 		*customer = customerState{acquiredSeats: customer.acquiredSeats[:0], isIncomplete: true}
 		checker.earlierCustomer = customerState{checker.earlierCustomer.acquiredSeats[:0], true}
 		return &checker.earlierCustomer
-	}
-	if event.Flags&history.EventReusesCustomer == 0 {
+	case !addsToOrder && event.Flags&history.EventReusesCustomer == 0:
 		*customer = customerState{acquiredSeats: customer.acquiredSeats[:0]}
 	}
 	return customer
 }
 
-// countCustomerSeats bounds the customer's held plus sold seats in the show of seatIndex, at the time of request.
+// countCustomerSeats bounds the customer's held plus sold seats in the show or the limit group of seatIndex, at
+// the time of request.
 func (checker *Checker) countCustomerSeats(
 	customer *customerState, request *history.Request, seatIndex uint32,
 ) (minCount, maxCount uint32) {
-	showStart := seatIndex - seatIndex%checker.shape.SeatsPerShow
+	scopeSize := checker.shape.SeatsPerShow * max(checker.shape.LimitGroupSize, 1)
+	scopeStart := seatIndex - seatIndex%scopeSize
 	for _, seat := range customer.acquiredSeats {
 		value := checker.seats.values[seat.index]
-		if seat.index-showStart >= checker.shape.SeatsPerShow || !value.hasOwner || value.owner != seat.owner {
+		if seat.index-scopeStart >= scopeSize || !value.hasOwner || value.owner != seat.owner {
 			continue
 		}
 		maxCount++

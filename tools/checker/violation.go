@@ -83,6 +83,10 @@ type Result struct {
 	LimitRejectionCount int `json:"customer_limit_rejection_count,omitzero"`
 	SeatMapCount        int `json:"checked_seat_map_count,omitzero"`
 	ShowReadCount       int `json:"checked_show_read_count,omitzero"`
+	CustomerListCount   int `json:"checked_customer_list_count,omitzero"`
+	CatalogSeatCount    int `json:"checked_catalog_seat_count,omitzero"`
+	// SecondHoldCount counts the holds that add another show to an order.
+	SecondHoldCount int `json:"checked_second_hold_count,omitzero"`
 	// RepetitionCount counts the events of retries that found their earlier attempt applied.
 	RepetitionCount int `json:"checked_repetition_count,omitzero"`
 	// LateEventCount counts the confirms and releases that found their hold expired.

@@ -17,7 +17,7 @@ type InputAwaiter interface {
 }
 
 // datagramSession is the state of a Conn that has switched to datagrams. A dialed one has its own
-// connected socket; an accepted one shares the socket of its endpoint.
+// connected socket or uses the loop's sharedSocket; an accepted one shares the socket of its endpoint.
 type datagramSession struct {
 	conn     *Conn
 	endpoint *DatagramEndpoint
@@ -28,6 +28,7 @@ type datagramSession struct {
 	// silentSweepCount counts the keep-alive sweeps since the last packet of an accepted connection.
 	silentSweepCount uint8
 	isInProbeList    bool
+	sharesSocket     bool
 	probeListIndex   int32
 	// probeTimer runs when the input horizon reaches probeTime, which is 0 while it is not scheduled.
 	probeTimer    *Timer
@@ -143,6 +144,10 @@ func (s *datagramSession) sendPackets() error {
 		}
 		return nil
 	}
+	if s.sharesSocket {
+		s.conn.loop.sharedSocket.sendPackets(s)
+		return nil
+	}
 	for buffer := s.conn.loop.packetBuffer[:]; s.stream.HasPacket(); {
 		s.conn.loop.sentPacketCount.Add(1)
 		// A packet that a full socket refuses counts as lost.
@@ -161,6 +166,8 @@ func (s *datagramSession) abort() {
 	_ = s.sendPackets()
 	if s.endpoint != nil {
 		s.endpoint.removeSession(s)
+	} else if s.sharesSocket {
+		delete(s.conn.loop.sharedSocket.sessions, s.stream.GetConnectionID())
 	}
 }
 

@@ -62,17 +62,36 @@ func (u *upgradeHandler) switchToDatagrams(conn *Conn, grant []byte) error {
 	return conn.connectDatagrams(&datagramSession{stream: stream, ticket: ticket}, u.options)
 }
 
-// connectDatagrams continues a dialed connection in session, on a new UDP socket.
-func (c *Conn) connectDatagrams(session *datagramSession, options DialOptions) error {
+// connectDatagrams continues a dialed connection in session, on a UDP socket.
+func (c *Conn) connectDatagrams(session *datagramSession, options DialOptions) (err error) {
 	if c.loop.isFinished {
 		return ErrLoopStopped
 	}
-	// The receive window limits a datagram connection, so the socket keeps its default buffers.
-	fd, err := createSocket(c.remoteAddress.Addr(), unix.SOCK_DGRAM, SocketOptions{})
+	if options.SharesSocket {
+		err = c.shareSocket(session, options.SourceAddress)
+	}
+	fd := -1
+	if err == nil && !session.sharesSocket {
+		fd, err = c.openDatagramSocket(options.SourceAddress)
+	}
 	if err != nil {
 		return err
 	}
-	if source := options.SourceAddress; source.IsValid() {
+	if options.LimitsPacketRate {
+		session.stream.LimitPacketRate()
+	}
+	c.disableLinger()
+	c.switchToDatagrams(session)
+	c.fd = int32(fd)
+	return nil
+}
+
+func (c *Conn) openDatagramSocket(source netip.Addr) (fd int, err error) {
+	// The receive window limits a datagram connection, so the socket keeps its default buffers.
+	if fd, err = createSocket(c.remoteAddress.Addr(), unix.SOCK_DGRAM, SocketOptions{}); err != nil {
+		return -1, err
+	}
+	if source.IsValid() {
 		err = unix.Bind(fd, toSockaddr(netip.AddrPortFrom(source, 0)))
 	}
 	if err == nil {
@@ -83,13 +102,7 @@ func (c *Conn) connectDatagrams(session *datagramSession, options DialOptions) e
 	}
 	if err != nil {
 		closeDescriptor(fd)
-		return err
+		return -1, err
 	}
-	if options.LimitsPacketRate {
-		session.stream.LimitPacketRate()
-	}
-	c.disableLinger()
-	c.switchToDatagrams(session)
-	c.fd = int32(fd)
-	return nil
+	return fd, nil
 }

@@ -38,6 +38,9 @@ type DialOptions struct {
 	// Datagram switches the connection to UDP before HandleOpen, which must precede the first Write.
 	// The handler should implement InputAwaiter.
 	Datagram bool
+	// SharesSocket lets the datagram connections of a loop with one IPv4 SourceAddress use one socket. That saves a
+	// process with thousands of them CPU time, but they get no ICMP errors (journal/10023-generator-sockets.md).
+	SharesSocket bool
 	// LimitsPacketRate is datagram.Stream.LimitPacketRate.
 	LimitsPacketRate bool
 	// Ticket, if set, resumes a closed datagram connection without a handshake. If the server does not have the

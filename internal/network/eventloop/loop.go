@@ -118,6 +118,7 @@ type Loop struct {
 	vectors      [maxVectorCount]unix.Iovec
 
 	endpoints    []*DatagramEndpoint
+	sharedSocket *sharedSocket
 	receiveBatch *datagramBatch
 	packetBuffer [datagram.MaxPacketSize]byte
 	probeList    workQueue[*datagramSession]
@@ -333,6 +334,7 @@ func (l *Loop) flushConnections() {
 	for _, endpoint := range l.endpoints {
 		endpoint.flushOutput()
 	}
+	l.sharedSocket.flushOutput()
 	if len(conns) > 0 {
 		l.delays.output = ReadClock() - conns[0].flushQueueTime
 	}

@@ -71,6 +71,7 @@ func (p *process) addAdminRoutes() {
 		options.Replica = p.replica
 	}
 	handler := admin.NewHandler(options)
+	handler.AddUsageRoute()
 	p.addRegistryRoute(handler)
 	if p.replica != nil {
 		addHistoryRoutes(handler, p.replica)

@@ -47,6 +47,8 @@ type Message struct {
 	Ping *time.Duration `json:"ping,omitempty"`
 	// Usage describes the worker's process.
 	Usage *measure.UsageSample `json:"usage,omitempty"`
+	// Resources comes with the pings of a remote worker.
+	Resources *measure.ResourceSample `json:"resources,omitempty"`
 	// Done reports that the last Assignment, Schedule or Finish is complete.
 	Done bool `json:"done,omitempty"`
 	// MissingStandbyCount accompanies the Done of an Assignment.

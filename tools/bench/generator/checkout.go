@@ -30,6 +30,15 @@ type order struct {
 	priceLevel uint8
 	// isEnded says that each further call is a redelivery.
 	isEnded bool
+	// needsSecondHold says that the next call is a hold in another show. That has taken secondSeatCount seats from
+	// secondSeat.
+	needsSecondHold bool
+	secondSeatCount uint8
+	secondSeat      uint32
+}
+
+func (o *order) getSecondSeats() venue.SeatSet {
+	return venue.SeatSet{First: o.secondSeat, Mask: 1<<o.secondSeatCount - 1}
 }
 
 // orderHandle is a handle of orderPool.orders, or 0 for none.
@@ -78,7 +87,13 @@ func (c *client) startCheckout(r *request, records []history.Event) {
 	if o.seats.Mask == 0 {
 		return
 	}
-	switch choice := s.distributions.Float64(); {
+	choice := s.distributions.Float64()
+	if checkout.SecondShowFraction > 0 && o.seats.GetCount() < history.MaxEventCount &&
+		s.random.DrawBool(checkout.SecondShowFraction) {
+		o.needsSecondHold = true
+		choice *= checkout.ConfirmFraction + checkout.ReleaseFraction
+	}
+	switch {
 	case choice < checkout.ConfirmFraction:
 		o.endOperation = reservation.OperationConfirmReservation
 	case choice < checkout.ConfirmFraction+checkout.ReleaseFraction:
@@ -89,13 +104,44 @@ func (c *client) startCheckout(r *request, records []history.Event) {
 		}
 		return
 	}
-	s.scheduleOrder(&o, workload.ConvertSeconds(checkout.MinDelayS), workload.ConvertSeconds(checkout.MaxDelayS))
+	s.scheduleNextCall(&o)
+}
+
+func (s *stream) scheduleNextCall(o *order) {
+	if o.needsSecondHold {
+		s.scheduleOrder(o, 0, 0)
+	} else {
+		s.scheduleOrder(o, workload.ConvertSeconds(o.checkout.MinDelayS), workload.ConvertSeconds(o.checkout.MaxDelayS))
+	}
+}
+
+// buildSecondHold asks for as many seats as o has, at a drawn price level of another drawn show.
+func (s *stream) buildSecondHold(o *order, firstShow uint32) *request {
+	const maxDrawCount = 16
+	layout, show := &s.assignment.Layout, firstShow
+	for drawCount := 0; show == firstShow && drawCount < maxDrawCount; drawCount++ {
+		show, _ = layout.LocateSection(s.run.traffic.sections.drawIndex(&s.random))
+	}
+	if show == firstShow {
+		show = layout.FirstShow + (firstShow-layout.FirstShow+1)%layout.ShowCount
+	}
+	r, quantity := s.requests.acquire(1), min(o.seats.GetCount(), history.MaxEventCount-o.seats.GetCount())
+	r.events[0] = reservation.NewHoldInShow(show, uint16(quantity), o.reservationID, o.customerID, o.timeoutSeconds).
+		WithClass(layout.GetLevelClass(uint8(s.random.DrawIndex(layout.PriceLevelCount))))
+	r.eventFlags = history.EventAddsToOrder
+	deriveUserData(&r.events[0])
+	return r
 }
 
 // continueOrder follows the acknowledgement of any call of an order.
 func (c *client) continueOrder(r *request, records []history.Event) {
 	switch {
 	case r.order.isEnded:
+	case r.order.needsSecondHold:
+		if r.order.needsSecondHold = false; c.stream.isSuccessful(records[0]) {
+			r.order.secondSeat, r.order.secondSeatCount = records[0].Seat, uint8(r.events[0].Quantity)
+		}
+		c.stream.scheduleNextCall(&r.order)
 	case r.events[0].Operation.IsHold():
 		c.startCheckout(r, records)
 	default:
@@ -158,14 +204,19 @@ func (s *stream) drawOtherClient(c *client) *client {
 	return c
 }
 
-// buildOrderRequest builds the call that ends o or, if it has none, the events of its hold that have succeeded. The
-// cluster would evaluate a rejected event afresh.
+// buildOrderRequest builds the next call of o or, if it has none, the events of its first hold that have succeeded.
+// The cluster would evaluate a rejected event afresh.
 func (s *stream) buildOrderRequest(o order) (r *request) {
 	seats := s.assignment.Layout.LocateSeat(o.seats.First)
 	switch {
+	case o.needsSecondHold:
+		r = s.buildSecondHold(&o, seats.Show)
 	case o.endOperation != 0:
 		r = s.requests.acquire(1)
-		r.events[0] = reservation.Event{Operation: o.endOperation, ReservationID: o.reservationID}.WithShow(seats.Show)
+		r.events[0] = reservation.Event{Operation: o.endOperation, ReservationID: o.reservationID}
+		if o.secondSeatCount == 0 {
+			r.events[0] = r.events[0].WithShow(seats.Show)
+		}
 		r.events[0].OperationID = deriveID(^getReservationSeed(&r.events[0]))
 	case o.holdOperation == reservation.OperationHoldBestAvailable:
 		r = s.requests.acquire(1)

@@ -78,6 +78,8 @@ type modelTour struct {
 	// timeoutFraction, if not 0, selects runCallsWithTimeouts. unknownFraction is then a share of those attempts.
 	timeoutFraction float64
 	hasNoCheckout   bool
+	// secondShowFraction, if not 0, also puts both shows in one limit group.
+	secondShowFraction float64
 	// answerRetry, unless it is nil or returns nil, replaces the model for an attempt that follows an abandoned one.
 	answerRetry func(*request) []reservation.Result
 	// alterEvent, alterRedelivery and alterResult inject faults, unless they are nil.
@@ -125,6 +127,10 @@ func (tour *modelTour) createVenue() {
 		// The faults that ignore the limit remove the customer IDs.
 		tour.executeEvents(false, reservation.NewCreateShow(show, tourLayout.CustomerLimit).WithAnonymousHolds(true),
 			creation)
+		if layout := tourLayout; tour.secondShowFraction != 0 {
+			layout.LimitGroupSize = 2
+			tour.executeEvents(false, layout.NewSetLimitScope(show-layout.FirstShow))
+		}
 		for rangeIndex, seats := range []reservation.Seats{{Seat: 0, Quantity: 20}, {Seat: 20, Quantity: 25}} {
 			seats.Show, seats.Section = show, section
 			class := tourLayout.GetClass(section, uint32(rangeIndex))
@@ -134,7 +140,11 @@ func (tour *modelTour) createVenue() {
 }
 
 func (tour *modelTour) runAndCheck(t *testing.T, seed uint64) (result *checker.Result, chunks []*history.Chunk) {
-	s, streamingChecker := newTourStream(t, seed, cmp.Or(tour.mix, sectionMix)), checker.New(tourShape)
+	s, shape := newTourStream(t, seed, cmp.Or(tour.mix, sectionMix)), tourShape
+	if s.run.traffic.Checkout.SecondShowFraction = tour.secondShowFraction; tour.secondShowFraction != 0 {
+		shape.LimitGroupSize = 2
+	}
+	streamingChecker := checker.New(shape)
 	s.environment.Emit = func(chunk *history.Chunk, _ func()) {
 		chunks = append(chunks, chunk)
 		streamingChecker.AddChunk(chunk)
@@ -287,6 +297,35 @@ func TestChecksFindWrongAnswersOfATour(t *testing.T) {
 			func(r *reservation.Result) { r.Status = reservation.StatusStateFull })},
 	} {
 		test.tour.requireViolation(t, name, test.expectedText)
+	}
+}
+
+func TestOrdersInTwoShowsOfALimitGroupHaveNoViolation(t *testing.T) {
+	for seed := range uint64(12) {
+		tour := modelTour{mix: []workload.OperationMix{sectionMix, showMix}[seed%2], secondShowFraction: 0.5,
+			unknownFraction: []float64{0, 0.03}[seed/2%2], timeoutFraction: []float64{0, 0, 0.3}[seed%3]}
+		if result := tour.requireNoViolation(t, seed); min(result.SecondHoldCount, result.LateEventCount) == 0 {
+			t.Fatalf("seed %d has the result %+v, expected second holds and expired ones", seed, result)
+		}
+	}
+}
+
+func TestChecksFindWrongAnswersToOrdersInTwoShows(t *testing.T) {
+	type event = reservation.Event
+	nameFirstShow := func(e *event) { *e = e.WithShow(cmp.Or(e.Show, 1)) }
+	for name, test := range map[string]struct {
+		expectedText string
+		alterEvent   func(*event)
+	}{
+		"the limit counts one show": {"above the limit",
+			newEventFault(reservation.OperationSetLimitScope, func(e *event) { e.Value = 0 })},
+		"a confirmation omits a show": {"names other seats",
+			newEventFault(reservation.OperationConfirmReservation, nameFirstShow)},
+		"a release omits a show": {"names other seats",
+			newEventFault(reservation.OperationReleaseReservation, nameFirstShow)},
+	} {
+		tour := modelTour{secondShowFraction: 1, alterEvent: test.alterEvent}
+		tour.requireViolation(t, name, test.expectedText)
 	}
 }
 

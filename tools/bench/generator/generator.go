@@ -27,6 +27,7 @@ type Assignment struct {
 	Seed    uint64           `json:"seed"`
 	Clients workload.Clients `json:"clients"`
 	Layout  venue.Layout     `json:"layout"`
+	Catalog venue.Catalog    `json:"catalog"`
 	// Addresses are the gateways' client addresses.
 	Addresses []string `json:"addresses"`
 	// Readers is the rate of all streams together. They use HTTPAddresses.
@@ -34,7 +35,9 @@ type Assignment struct {
 	HTTPAddresses []string         `json:"http_addresses"`
 	// HasLoopbackSources gives each stream its own loopback source address, and so its own port range.
 	HasLoopbackSources bool `json:"has_loopback_sources"`
-	// Transport applies to every client, which has its own socket in each case.
+	// SharesSockets is eventloop.DialOptions.SharesSocket.
+	SharesSockets bool `json:"shares_sockets"`
+	// Transport applies to every client.
 	Transport clientcore.Transport `json:"transport"`
 	// IsNullServer means that results are meaningless. Every valid hold then counts as successful.
 	IsNullServer bool `json:"is_null_server"`
@@ -145,7 +148,7 @@ func New(assignment *Assignment, environment Environment) (*Generator, error) {
 			generator.Close()
 			return nil, err
 		}
-		connectionCount := len(s.clients) + len(s.readers.all)
+		connectionCount := len(s.clients) + s.readers.maxCount
 		s.maxStandbyCount = uint32(max(environment.MaxConnectionCount/assignment.StreamCount-connectionCount, 0))
 		generator.streams = append(generator.streams, s)
 		generator.loops.Go(func() {

@@ -143,7 +143,8 @@ func (result *jsonResult) setCount(name, value []byte) {
 // matchesEvent checks what the binary form of the result cannot show.
 func (result *jsonResult) matchesEvent(event *reservation.Event) bool {
 	hasSection := !event.Operation.IsWholeReservation() && event.Operation != reservation.OperationHoldInShow
-	return !result.isInvalid && result.hasSequence && result.Status != 0 && result.show == event.Show &&
+	return !result.isInvalid && result.hasSequence && result.Status != 0 &&
+		(result.show == event.Show || !namesShow(event)) &&
 		(!hasSection || result.sectionID == event.Section) &&
 		(result.labelledSection == absent || result.labelledSection == result.sectionID) &&
 		(result.labelCount == 0 || result.labelCount == uint32(result.Quantity) && result.labelledSeat == result.Seat)

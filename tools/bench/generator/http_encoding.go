@@ -3,6 +3,7 @@ package generator
 import (
 	"bytes"
 	"encoding/hex"
+	"slices"
 	"strconv"
 	"time"
 
@@ -72,7 +73,10 @@ func (codec *httpCodec) appendHexadecimal(prefix string, value []byte) {
 
 // appendEvent appends the fields of event and the end of its object.
 func (codec *httpCodec) appendEvent(event *reservation.Event) {
-	codec.appendNumber(`"show":`, event.Show, "")
+	start := len(codec.body)
+	if namesShow(event) {
+		codec.appendNumber(`,"show":`, event.Show, "")
+	}
 	if !event.Operation.IsWholeReservation() {
 		codec.appendSelection(event)
 	}
@@ -91,7 +95,11 @@ func (codec *httpCodec) appendEvent(event *reservation.Event) {
 	if event.Operation.IsWholeReservation() {
 		codec.appendHexadecimal(`,"operation_id":"`, event.OperationID[:])
 	}
-	codec.body = append(codec.body, '}')
+	codec.body = append(slices.Delete(codec.body, start, start+1), '}') // The first field has no comma.
+}
+
+func namesShow(event *reservation.Event) bool {
+	return !event.Operation.IsWholeReservation() || event.Flags&reservation.FlagOneShow != 0
 }
 
 // appendSelection names a nonexistent section or seat by number, because an unknown label fails the whole request.

@@ -29,7 +29,7 @@ func TestReaderRequestsChangesWithoutAllocation(t *testing.T) {
 	s.assignment.Readers.SeatMapsPerS, s.now = 1, 4*time.Second
 	s.run.traffic.sections = newAliasTable([]float64{1})
 	s.createReaders()
-	r, chunk := &s.readers.all[0], s.recorder.chunk
+	r, chunk := s.readers.all[0], s.recorder.chunk
 	runRead := func(data []byte) {
 		chunk.Clear()
 		r.buildRead(time.Second)
@@ -53,6 +53,24 @@ func TestReaderRequestsChangesWithoutAllocation(t *testing.T) {
 		if incident.Kind != expectedKind ||
 			expectedKind == history.IncidentRead && incident.GetReadLatency() != 3*time.Second {
 			t.Errorf("the response %q is recorded as %+v", head, incident)
+		}
+	}
+}
+
+func TestBusyReadersOpenFurtherConnections(t *testing.T) {
+	s := newTourStream(t, 1, sectionMix)
+	s.assignment.Readers.SeatMapsPerS, s.assignment.HTTPAddresses = 7*80, []string{"127.0.0.1:1"}
+	s.createReaders()
+	for _, test := range []struct{ waitingCount, expectedCount int }{{3, 3 + spareReaderCount}, {100, 80 / 4}} {
+		for int(s.readers.scheduledTimes.length) < test.waitingCount {
+			s.readers.scheduledTimes.push(0)
+		}
+		for range 100 {
+			s.openExtraReader()
+		}
+		if extraCount := len(s.readers.all) - minReaderCount; extraCount != test.expectedCount {
+			t.Errorf("%d waiting reads have %d extra readers, expected %d", test.waitingCount, extraCount,
+				test.expectedCount)
 		}
 	}
 }

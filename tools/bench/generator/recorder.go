@@ -109,7 +109,8 @@ func (s *stream) recordRequest(r *request, outcome history.Outcome, results []re
 		recordAppend(chunk, record, events, sliceview.Convert[logclient.Result](results))
 		records = chunk.Events[len(chunk.Events)-len(events):]
 	case r.events[0].Operation.IsWholeReservation():
-		records = venue.RecordWholeReservation(chunk, record, &r.events[0], results, r.order.seats)
+		records = venue.RecordWholeReservation(chunk, record, &r.events[0], results, r.order.seats,
+			r.order.getSecondSeats())
 	default:
 		records = s.assignment.Layout.RecordRequest(chunk, record, r.events, results, r.invalidMask)
 	}

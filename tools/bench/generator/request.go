@@ -77,7 +77,7 @@ func (pool *requestPool) copyRequest(original *request) *request {
 }
 
 func (pool *requestPool) release(r *request) {
-	r.hasDuplicate, r.deadline, r.retryCount = false, 0, 0
+	r.hasDuplicate, r.deadline, r.retryCount, r.order.needsSecondHold = false, 0, 0, false
 	r.client, r.eventFlags, r.order.checkout, r.order.isEnded = nil, 0, nil, false
 	pool.free[len(r.events)] = append(pool.free[len(r.events)], r)
 }

@@ -191,6 +191,7 @@ func (s *stream) configureGroup(g *group, description workload.Group) (err error
 	g.token = cmp.Or(s.environment.GroupTokens[g.Credential], s.environment.Token)
 	g.dialOptions.TLS = s.environment.TLS
 	g.dialOptions.LimitsPacketRate = s.assignment.Transport == clientcore.TransportAuto
+	g.dialOptions.SharesSocket = s.assignment.SharesSockets
 	if s.assignment.HasLoopbackSources {
 		g.dialOptions.SourceAddress = netip.AddrFrom4([4]byte{127, 1, byte(s.index / 250), byte(1 + s.index%250)})
 	}
@@ -302,8 +303,8 @@ func (s *stream) startConnecting(done func()) {
 	if s.environment.Cluster != nil {
 		s.startPacker()
 	}
-	for index := range s.readers.all {
-		s.readers.all[index].openConnection()
+	for _, r := range s.readers.all {
+		r.openConnection()
 	}
 	if s.assignment.Clients.ConnectDurationS > 0 {
 		done()

@@ -62,7 +62,8 @@ func (aggregator *Aggregator) AddOperationWindow(
 		start: interval.Start, end: interval.End, groupMask: aggregator.normalGroupMask,
 		newWriteStart: interval.Start, previousWriteTime: load.Start, nextWriteTime: load.End,
 		latency: newLatencyDistribution(3), lag: newLatencyDistribution(2), feedLag: newLatencyDistribution(2),
-		sliding: newSlidingLatency(), readLatency: newLatencyDistribution(2), operation: operation,
+		sliding: newSlidingLatency(), readLatency: newLatencyDistribution(2), readWait: newLatencyDistribution(2),
+		operation: operation,
 	}
 	if groupIndex != NormalGroups {
 		window.groupMask = 1 << groupIndex
@@ -136,7 +137,7 @@ func (aggregator *Aggregator) AddChunk(chunk *history.Chunk) {
 		incident := &chunk.Incidents[index]
 		groupBit := uint64(1) << aggregator.groupIndexes[incident.Client]
 		for _, window := range aggregator.windows {
-			if incident.Kind == history.IncidentRead || incident.Kind == history.IncidentFailedRead {
+			if incident.IsOfReader() {
 				window.addRead(incident)
 			} else if window.groupMask&groupBit != 0 {
 				window.addIncident(incident)

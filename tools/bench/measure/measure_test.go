@@ -3,6 +3,7 @@ package measure
 import (
 	"encoding/json"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -214,6 +215,24 @@ func TestAbandonedAttemptsAreLateExecutionsAndNoCalls(t *testing.T) {
 			metrics.Get(MetricAcknowledgementCount) != 1 || metrics.Get(workload.MetricLateExecutionFraction) != 0.5 {
 			t.Errorf("the metrics are %v, expected one acknowledgement, the fraction %v and half late executions",
 				metrics, expectedFraction)
+		}
+	}
+}
+
+func TestWaitOfReadsForAConnectionIsGeneratorLag(t *testing.T) {
+	for waitingCount, expectedMs := range map[int]float64{5: 0, 20: 7} {
+		clients, interval := workload.Clients{Count: 1, Groups: []workload.Group{{ClientFraction: 1}}}, Interval{End: 1}
+		aggregator, wait := NewAggregator(&clients, 1), history.NewReadIncident(0, 7*time.Millisecond)
+		window := aggregator.AddWindow(interval, interval, 0)
+		incidents := slices.Repeat([]history.Incident{wait}, 1000)
+		wait.Kind = history.IncidentReadWait
+		aggregator.AddChunk(&history.Chunk{
+			Requests: []history.Request{{EventCount: 1}}, Events: []history.Event{{}},
+			Incidents: append(incidents, slices.Repeat([]history.Incident{wait}, waitingCount)...),
+		})
+		lagMs := aggregator.CloseWindow(window).Metrics.Get(workload.MetricSchedulingLagP99Ms)
+		if math.Abs(lagMs-expectedMs) > 0.1 {
+			t.Errorf("%d of 1,000 reads wait, and the lag is %v ms, expected %v", waitingCount, lagMs, expectedMs)
 		}
 	}
 }

@@ -72,16 +72,18 @@ type StatusSample struct {
 // The samples of one process must be added in time order.
 type Samples struct {
 	mutex sync.Mutex
-	// usage is indexed by role and by the process's index within the role, statuses by replica.
-	usage    [roleCount]map[int][]UsageSample
-	statuses map[int][]StatusSample
+	// usage and resources are indexed by role and by the process's index within the role, statuses by
+	// replica.
+	usage     [roleCount]map[int][]UsageSample
+	resources [roleCount]map[int][]ResourceSample
+	statuses  map[int][]StatusSample
 }
 
 // NewSamples returns an empty set of samples.
 func NewSamples() *Samples {
 	samples := &Samples{statuses: map[int][]StatusSample{}}
 	for role := range samples.usage {
-		samples.usage[role] = map[int][]UsageSample{}
+		samples.usage[role], samples.resources[role] = map[int][]UsageSample{}, map[int][]ResourceSample{}
 	}
 	return samples
 }
@@ -131,6 +133,7 @@ func (samples *Samples) AddMetrics(summary Summary, target int) {
 	samples.addStealAndPacketMetrics(summary)
 	samples.addMemoryMetrics(summary, target)
 	samples.addStatusMetrics(summary, target)
+	samples.addDiskMetric(summary, target)
 	summary.Metrics.Set(workload.MetricArchiveLagMaxS, samples.getMaxArchiveLagS(summary.Start, summary.End))
 	if target != NoTarget && len(samples.statuses) > 0 {
 		summary.Metrics.Set(workload.MetricCatchUpS, samples.getCatchUpS(summary.Start, summary.End, target))

@@ -36,7 +36,9 @@ type Window struct {
 	previousWriteTime, nextWriteTime time.Duration
 
 	// These select requests by scheduled time.
-	latency, lag, feedLag, readLatency  *latencyDistribution
+	latency, lag, feedLag, readLatency *latencyDistribution
+	// readWait lacks the reads that found an idle connection.
+	readWait                            *latencyDistribution
 	sliding                             *slidingLatency
 	validHoldCount, successfulHoldCount int64
 	scheduledClients, servedClients     bitSet
@@ -188,9 +190,21 @@ func (window *Window) addRead(incident *history.Incident) {
 	case !window.contains(incident.Time):
 	case incident.Kind == history.IncidentRead:
 		window.readLatency.addFinite(incident.GetReadLatency())
-	default:
+	case incident.Kind == history.IncidentFailedRead:
 		window.readLatency.infiniteCount++
+	case incident.Kind == history.IncidentReadWait:
+		window.readWait.addFinite(incident.GetReadLatency())
 	}
+}
+
+// getLagP99Ms returns the p99 of the requests' lag, or of the reads' wait for a connection if that is higher.
+func (window *Window) getLagP99Ms() float64 {
+	lagMs := window.lag.getQuantileMs(0.99)
+	tailFraction := 0.01 * float64(window.readLatency.getCount()) / float64(window.readWait.getCount())
+	if tailFraction < 1 {
+		return max(lagMs, window.readWait.getQuantileMs(1-tailFraction))
+	}
+	return lagMs
 }
 
 // advanceWatermark completes the slots before watermark.
@@ -255,7 +269,7 @@ func (window *Window) computeMetrics() Metrics {
 	metrics.Set(workload.MetricLatencyP999Ms, window.latency.getQuantileMs(0.999))
 	metrics.Set(workload.MetricLatencyMaxMs, window.latency.getQuantileMs(1))
 	metrics.Set(workload.MetricWorstSecondP99Ms, window.sliding.worstP99Ms)
-	metrics.Set(workload.MetricSchedulingLagP99Ms, window.lag.getQuantileMs(0.99))
+	metrics.Set(workload.MetricSchedulingLagP99Ms, window.getLagP99Ms())
 	metrics.Set(workload.MetricFeedLagP99Ms, window.feedLag.getQuantileMs(0.99))
 	metrics.Set(workload.MetricExtraRequestFraction, float64(window.extraCopyCount)/scheduledCount)
 	metrics.Set(workload.MetricAcknowledgedPerS, acknowledgementCount/duration.Seconds())

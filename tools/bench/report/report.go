@@ -58,18 +58,20 @@ type Report struct {
 type Setup struct {
 	Seed uint64 `json:"seed"`
 	// ReplicaCount is 0 for a null server and for a running cluster without a cluster file.
-	ReplicaCount int    `json:"replica_count"`
-	GatewayCount int    `json:"gateway_count"`
-	ClientCount  int    `json:"client_count"`
-	SeatCount    int    `json:"seat_count"`
-	WorkerCount  int    `json:"worker_count"`
-	ThreadCount  int    `json:"generator_thread_count"`
-	CPUCount     int    `json:"cpu_count"`
-	IsNullServer bool   `json:"null_server"`
-	SendsPacks   bool   `json:"packs,omitzero"`
-	IsEventLog   bool   `json:"event_log,omitzero"`
-	HasTLS       bool   `json:"tls"`
-	Transport    string `json:"transport"`
+	ReplicaCount   int    `json:"replica_count"`
+	GatewayCount   int    `json:"gateway_count"`
+	ClientCount    int    `json:"client_count"`
+	SeatCount      int    `json:"seat_count"`
+	WorkerCount    int    `json:"worker_count"`
+	ThreadCount    int    `json:"generator_thread_count"`
+	CPUCount       int    `json:"cpu_count"`
+	IsNullServer   bool   `json:"null_server"`
+	SendsPacks     bool   `json:"packs,omitzero"`
+	IsEventLog     bool   `json:"event_log,omitzero"`
+	HasTLS         bool   `json:"tls"`
+	Transport      string `json:"transport"`
+	SharesSockets  bool   `json:"shared_sockets,omitzero"`
+	NodeExecutable string `json:"node_executable,omitempty"`
 	// FallbackCount says how often a client of transport auto has moved from UDP to TCP.
 	FallbackCount int `json:"tcp_fallback_count"`
 	// MissingStandbyCount is the number of normal clients that setup has connected without a standby connection.
@@ -90,6 +92,8 @@ type Phase struct {
 	DurationS    float64         `json:"duration_s"`
 	RequestsPerS float64         `json:"requests_per_s"`
 	Metrics      measure.Metrics `json:"metrics"`
+	// Processes says what each process and its machine did.
+	Processes []measure.Process `json:"processes,omitempty"`
 	// IsGeneratorLate is the result of the function IsGeneratorLate, in a phase without simultaneous arrivals.
 	IsGeneratorLate bool `json:"generator_late,omitzero"`
 }

@@ -60,6 +60,7 @@ var latencyColumns = []metricColumn{
 	{"max ms", workload.MetricLatencyMaxMs},
 	{"worst 1 s p99", workload.MetricWorstSecondP99Ms},
 	{"generator lag p99", workload.MetricSchedulingLagP99Ms},
+	{"steal CPU s", workload.MetricStealCPUS},
 	{"generator GCs", measure.MetricGeneratorCollectionCount},
 	{"feed lag p99", workload.MetricFeedLagP99Ms},
 	{"read p99", workload.MetricReadLatencyP99Ms},
@@ -76,6 +77,7 @@ var cpuColumns = []metricColumn{
 	{"requests/prepare", workload.MetricRequestsPerPrepare},
 	{"packets/request", workload.MetricClientPacketsPerRequest},
 	{"replica messages/s", workload.MetricReplicaMessagesPerS},
+	{"disk bytes/request", workload.MetricDiskBytesPerRequest},
 }
 
 var totalColumns = []metricColumn{
@@ -203,8 +205,8 @@ func (report *Report) getTables() []Table {
 			Table{totalsTitle, [][]string{appendColumnNames(nil, totalColumns),
 				appendColumnValues(nil, totalColumns, report.Metrics)}})
 	}
-	for _, table := range []Table{report.getStageTable(), report.getStallTable(), report.getCheckTable(), faults,
-		criteria} {
+	for _, table := range []Table{report.getProcessTable(), report.getLastProcessTable(), report.getStageTable(),
+		report.getStallTable(), report.getCheckTable(), faults, criteria} {
 		if len(table.Rows) > 1 {
 			tables = append(tables, table)
 		}
@@ -309,6 +311,9 @@ func (report *Report) getVerdict() string {
 	}
 	if rate, exists := report.Metrics[MetricMaxRequestsPerS]; exists {
 		verdict += fmt.Sprintf(", highest rate %s requests/s", FormatNumber(float64(rate)))
+	}
+	if steal := report.Metrics.Get(workload.MetricStealCPUS); steal > 0 {
+		verdict += fmt.Sprintf("; the host took %s CPU-seconds", FormatNumber(steal))
 	}
 	for _, phase := range report.Phases {
 		if phase.IsGeneratorLate {

@@ -24,6 +24,7 @@ type Layout struct {
 	PriceLevelCount       uint32 `json:"price_level_count"`
 	PriceLevelsPerSection uint32 `json:"price_levels_per_section"`
 	CustomerLimit         uint32 `json:"customer_limit"`
+	LimitGroupSize        uint32 `json:"limit_group_size"`
 }
 
 // NewLayout returns the layout of inventory with show IDs from firstShow.
@@ -33,6 +34,7 @@ func NewLayout(inventory workload.Inventory, firstShow uint32) Layout {
 		SectionsPerShow: uint32(inventory.SectionsPerShow), SeatsPerSection: uint32(inventory.SeatsPerSection),
 		SeatsPerRow: uint32(inventory.SeatsPerRow), PriceLevelCount: uint32(inventory.PriceLevelCount),
 		PriceLevelsPerSection: uint32(inventory.PriceLevelsPerSection),
+		LimitGroupSize:        uint32(min(inventory.LimitGroupSize, inventory.ShowCount)),
 	}
 }
 
@@ -41,6 +43,14 @@ func (layout *Layout) GetSectionCount() uint32 { return layout.ShowCount * layou
 
 // GetSeatCount returns the number of seats in all shows.
 func (layout *Layout) GetSeatCount() uint32 { return layout.GetSectionCount() * layout.SeatsPerSection }
+
+// NewSetLimitScope returns the event that puts the show at showIndex in its limit group. The group's ID differs
+// between the runs on one cluster.
+func (layout *Layout) NewSetLimitScope(showIndex uint32) reservation.Event {
+	firstShow := layout.FirstShow + showIndex - showIndex%layout.LimitGroupSize
+	return reservation.NewSetLimitScope(layout.FirstShow+showIndex,
+		reservation.LimitScope{Group: firstShow%reservation.MaxLimitGroup + 1})
+}
 
 // LocateSection returns the show ID and the section ID of a section index.
 func (layout *Layout) LocateSection(sectionIndex uint32) (show, section uint32) {
@@ -144,15 +154,18 @@ func (seats *SeatSet) PopSeat() uint32 {
 
 // RecordWholeReservation is Layout.RecordRequest for one valid event on a whole reservation that has held seats.
 func RecordWholeReservation(chunk *history.Chunk, request history.Request, event *reservation.Event,
-	results []reservation.Result, seats SeatSet,
+	results []reservation.Result, holds ...SeatSet,
 ) []history.Event {
-	request.Operation, request.EventCount = event.Operation, uint8(seats.GetCount())
+	request.Operation = event.Operation
+	for _, seats := range holds {
+		request.EventCount += uint8(seats.GetCount())
+	}
 	record := history.Event{Owner: history.GetOwner(&event.ReservationID)}
 	if results != nil {
 		result := &results[0]
 		request.Position, record.Status, record.State = result.Sequence, result.Status, result.State
 		switch {
-		case result.Status != reservation.StatusOK || int(result.Quantity) == seats.GetCount():
+		case result.Status != reservation.StatusOK || result.Quantity == uint16(request.EventCount):
 		case result.Quantity == 0 && event.Operation == reservation.OperationReleaseReservation:
 			record.State = reservation.SeatExpired // The cluster has forgotten the expired seats.
 		default:
@@ -160,9 +173,11 @@ func RecordWholeReservation(chunk *history.Chunk, request history.Request, event
 		}
 	}
 	firstIndex := len(chunk.Events)
-	for seats.Mask != 0 {
-		record.Seat = seats.PopSeat()
-		chunk.Events = append(chunk.Events, record)
+	for _, seats := range holds {
+		for seats.Mask != 0 {
+			record.Seat = seats.PopSeat()
+			chunk.Events = append(chunk.Events, record)
+		}
 	}
 	chunk.Requests = append(chunk.Requests, request)
 	return chunk.Events[firstIndex:]

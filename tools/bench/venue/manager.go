@@ -30,20 +30,22 @@ const (
 // Its requests are one stream of the history. It is not safe for concurrent use.
 type Manager struct {
 	layout      Layout
+	catalog     Catalog
 	streamIndex uint32
 	emit        func(*history.Chunk)
 	sessions    []*client.Client
-	// hasCreatedShows is false if one of the IDs may belong to a show of someone else.
-	hasCreatedShows bool
+	// createdLayouts lacks a layout if one of its IDs may belong to a show of someone else.
+	createdLayouts []*Layout
 }
 
 // Connect opens the sessions of a Manager. emit receives the chunks of stream streamIndex and must
 // be safe for concurrent use.
 func Connect(
-	ctx context.Context, config client.Config, layout Layout, streamIndex uint32, emit func(*history.Chunk),
+	ctx context.Context, config client.Config, layout Layout, catalog Catalog, streamIndex uint32,
+	emit func(*history.Chunk),
 ) (*Manager, error) {
-	manager := &Manager{layout: layout, streamIndex: streamIndex, emit: emit}
-	for range min(maxSessionCount, 1+layout.GetSeatCount()/roundEventCount) {
+	manager := &Manager{layout: layout, catalog: catalog, streamIndex: streamIndex, emit: emit}
+	for range min(maxSessionCount, 1+(layout.GetSeatCount()+catalog.GetSeatCount())/roundEventCount) {
 		session, err := client.Connect(ctx, config)
 		if err != nil {
 			manager.Close()
@@ -71,14 +73,23 @@ func (manager *Manager) EmitWatermark(watermark time.Duration) {
 
 // CreateShows creates every show and section, with their labels and price levels. It fails if one of them exists.
 func (manager *Manager) CreateShows(ctx context.Context) error {
-	layout := &manager.layout
+	return manager.createShows(ctx, &manager.layout)
+}
+
+func (manager *Manager) createShows(ctx context.Context, layout *Layout) error {
 	err := manager.submitForEach(ctx, unrecorded, iterateRange(layout.ShowCount), func(index uint32) reservation.Event {
 		return reservation.NewCreateShow(layout.FirstShow+index, layout.CustomerLimit)
 	})
 	if err != nil {
 		return err
 	}
-	manager.hasCreatedShows = true
+	manager.createdLayouts = append(manager.createdLayouts, layout)
+	if layout.LimitGroupSize != 0 {
+		err := manager.submitForEach(ctx, unrecorded, iterateRange(layout.ShowCount), layout.NewSetLimitScope)
+		if err != nil {
+			return err
+		}
+	}
 	err = manager.submitForEach(ctx, unrecorded, iterateRange(layout.GetSectionCount()),
 		func(index uint32) reservation.Event {
 			show, section := layout.LocateSection(index)
@@ -87,24 +98,22 @@ func (manager *Manager) CreateShows(ctx context.Context) error {
 			return event
 		})
 	if err == nil {
-		err = manager.setLabels(ctx)
+		err = manager.setLabels(ctx, layout)
 	}
 	if err != nil {
 		return err
 	}
-	return manager.setPriceLevels(ctx)
+	return manager.setPriceLevels(ctx, layout)
 }
 
-// DeleteShows deletes the shows that CreateShows has created.
+// DeleteShows deletes the shows that the Manager has created.
 func (manager *Manager) DeleteShows(ctx context.Context) error {
-	if !manager.hasCreatedShows {
-		return nil
-	}
 	var events []reservation.Event
-	for index := range manager.layout.ShowCount {
-		show := manager.layout.FirstShow + index
-		events = append(events, reservation.NewSetSaleState(show, reservation.SaleClosed))
-		events = append(events, reservation.NewDeleteShow(show, true))
+	for _, layout := range manager.createdLayouts {
+		for show := layout.FirstShow; show < layout.FirstShow+layout.ShowCount; show++ {
+			events = append(events, reservation.NewSetSaleState(show, reservation.SaleClosed),
+				reservation.NewDeleteShow(show, true))
+		}
 	}
 	requests := slices.Collect(slices.Chunk(events, client.MaxEventCount))
 	return manager.submitRequests(ctx, manager.sessions[0], unrecorded, requests, nil)

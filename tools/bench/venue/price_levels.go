@@ -72,8 +72,7 @@ func (layout *Layout) recordAvailability(
 }
 
 // setLabels names the sections S1, S2..., and numbers the rows of a section and the seats of a row from 1.
-func (manager *Manager) setLabels(ctx context.Context) error {
-	layout := &manager.layout
+func (manager *Manager) setLabels(ctx context.Context, layout *Layout) error {
 	if layout.SeatsPerRow == 0 {
 		return nil
 	}
@@ -96,8 +95,7 @@ func (manager *Manager) setLabels(ctx context.Context) error {
 		})
 }
 
-func (manager *Manager) setPriceLevels(ctx context.Context) error {
-	layout := &manager.layout
+func (manager *Manager) setPriceLevels(ctx context.Context, layout *Layout) error {
 	for rangeIndex := range layout.PriceLevelsPerSection {
 		start, end := layout.GetSectionShape().GetPriceRange(rangeIndex)
 		eventsPerSection := (end - start + reservation.MaxQuantity - 1) / reservation.MaxQuantity

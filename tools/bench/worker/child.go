@@ -58,6 +58,9 @@ func StartChild(options Options) (*Child, error) {
 	return &Child{Conn: conn, command: command}, nil
 }
 
+// GetProcessID returns the ID of the process.
+func (child *Child) GetProcessID() int { return child.command.Process.Pid }
+
 // Kill ends the process and waits for it.
 func (child *Child) Kill() {
 	// Both fail if the process has exited with an error, which the control connection has reported.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"runtime"
 	"runtime/debug"
 	"sync"
@@ -18,6 +19,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/network/eventloop"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
 	"github.com/palomar-seats/packlog/internal/platform/heap"
+	"github.com/palomar-seats/packlog/internal/platform/resourceusage"
 	"github.com/palomar-seats/packlog/tools/bench/consumer"
 	"github.com/palomar-seats/packlog/tools/bench/control"
 	"github.com/palomar-seats/packlog/tools/bench/generator"
@@ -268,6 +270,7 @@ func (w *worker) getClockError() time.Duration {
 }
 
 func (w *worker) sendPings(ctx context.Context) error {
+	var sampler resourceusage.Sampler
 	ticker := time.NewTicker(remotePingInterval)
 	defer ticker.Stop()
 	if w.options.IsLocal {
@@ -278,8 +281,13 @@ func (w *worker) sendPings(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case <-ticker.C:
-			err := w.conn.Send(control.Message{Usage: w.sampleUsage(), Ping: new(eventloop.ReadClock())})
-			if err != nil {
+			message := control.Message{Usage: w.sampleUsage()}
+			if !w.options.IsLocal {
+				message.Resources = &measure.ResourceSample{Time: message.Usage.Time,
+					Counters: sampler.TakeSample(os.Getpid())}
+			}
+			message.Ping = new(eventloop.ReadClock())
+			if err := w.conn.Send(message); err != nil {
 				return w.explainDisconnection(fmt.Errorf("coordinator: %w", err))
 			}
 		}

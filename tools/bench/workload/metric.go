@@ -37,6 +37,7 @@ const (
 	MetricArchiveLagMaxS               Metric = "archive_lag_max_s"
 	MetricReadLatencyP99Ms             Metric = "read_latency_p99_ms"
 	MetricLateExecutionFraction        Metric = "late_execution_fraction"
+	MetricDiskBytesPerRequest          Metric = "disk_bytes_per_request"
 )
 
 var knownMetrics = []Metric{
@@ -48,7 +49,7 @@ var knownMetrics = []Metric{
 	MetricPeakDiskMiB, MetricRSSGrowthRatio, MetricRequestsPerPrepare,
 	MetricServerCPUUsPerRequest, MetricSchedulingLagP99Ms, MetricFeedLagP99Ms, MetricExtraRequestFraction,
 	MetricStealCPUS, MetricClientPacketsPerRequest, MetricReplicaMessagesPerS, MetricArchiveLagMaxS,
-	MetricReadLatencyP99Ms, MetricLateExecutionFraction,
+	MetricReadLatencyP99Ms, MetricLateExecutionFraction, MetricDiskBytesPerRequest,
 }
 
 // IsRequestLatency reports whether the metric is a percentile of the requests' latency.

@@ -108,6 +108,9 @@ func (workload *Workload) Validate() error {
 	v.requireRange("consumers.snapshot_at_s", workload.Consumers.SnapshotAtS, 0, MaxDurationS)
 	v.requireRange("readers.seat_maps_per_s", workload.Readers.SeatMapsPerS, 0, maxReadsPerS)
 	v.requireRange("readers.show_reads_per_s", workload.Readers.ShowReadsPerS, 0, maxReadsPerS)
+	v.requireRange("readers.customer_lists_per_s", workload.Readers.CustomerListsPerS, 0, maxReadsPerS)
+	v.require(workload.Readers.CustomerListsPerS == 0 || workload.Inventory.Catalog.SoldFraction > 0,
+		"readers.customer_lists_per_s needs an inventory.catalog with a sold_fraction above 0")
 	if inventory := workload.Inventory; workload.Readers.SeatMapsPerS > 0 {
 		v.requireCount("inventory.sections_per_show x seats_per_section, with readers.seat_maps_per_s,",
 			inventory.SectionsPerShow*inventory.SeatsPerSection, 1, reservation.MaxSeatMapSeatCount)
@@ -131,12 +134,25 @@ func (workload *Workload) Validate() error {
 	return v.err
 }
 
+func (v *validator) validateShows(path string, showCount, sectionsPerShow, seatsPerSection int) {
+	v.requireCount(path+".show_count", showCount, 1, MaxSeatCount)
+	v.requireCount(path+".sections_per_show", sectionsPerShow, 1, reservation.MaxSectionID+1)
+	v.requireCount(path+".seats_per_section", seatsPerSection, 1, reservation.MaxSectionCapacity)
+	v.requireRange(path+".show_count x sections_per_show x seats_per_section",
+		float64(showCount)*float64(sectionsPerShow)*float64(seatsPerSection), 1, MaxSeatCount)
+}
+
 func (v *validator) validateInventory(inventory Inventory) {
-	v.requireCount("inventory.show_count", inventory.ShowCount, 1, MaxSeatCount)
-	v.requireCount("inventory.sections_per_show", inventory.SectionsPerShow, 1, reservation.MaxSectionID+1)
-	v.requireCount("inventory.seats_per_section", inventory.SeatsPerSection, 1, reservation.MaxSectionCapacity)
-	seatCount := float64(inventory.ShowCount) * float64(inventory.SectionsPerShow) * float64(inventory.SeatsPerSection)
-	v.requireRange("inventory.show_count x sections_per_show x seats_per_section", seatCount, 1, MaxSeatCount)
+	v.validateShows("inventory", inventory.ShowCount, inventory.SectionsPerShow, inventory.SeatsPerSection)
+	if catalog := inventory.Catalog; catalog != (Catalog{}) {
+		v.validateShows("inventory.catalog", catalog.ShowCount, catalog.SectionsPerShow, catalog.SeatsPerSection)
+		v.requireRange("inventory.catalog.sold_fraction", catalog.SoldFraction, 0, 1)
+		v.requireCount("the seats of inventory and its catalog", inventory.GetSeatCount()+catalog.GetSeatCount(), 1,
+			MaxSeatCount)
+	}
+	v.requireCount("inventory.limit_group_size", inventory.LimitGroupSize, 0, MaxSeatCount)
+	v.require(inventory.LimitGroupSize == 0 || inventory.CustomerLimit != 0,
+		"inventory.limit_group_size needs inventory.customer_limit")
 	v.requireRange("inventory.initial_sold_fraction", inventory.InitialSoldFraction, 0, 1)
 	v.requireCount("inventory.customer_limit", inventory.CustomerLimit, 0, reservation.MaxCustomerLimit)
 	v.requireCount("inventory.seats_per_row", inventory.SeatsPerRow, 0, min(inventory.SeatsPerSection, math.MaxUint16))
@@ -287,6 +303,9 @@ func (v *validator) validateCheckout(checkout *Checkout) {
 	v.requireRange("traffic.checkout.min_delay_s", checkout.MinDelayS, 0, MaxDurationS)
 	v.requireRange("traffic.checkout.max_delay_s", checkout.MaxDelayS, checkout.MinDelayS, MaxDurationS)
 	v.requireRange("traffic.checkout.redelivery_fraction", checkout.RedeliveryFraction, 0, 1)
+	v.requireRange("traffic.checkout.second_show_fraction", checkout.SecondShowFraction, 0, 1)
+	v.require(checkout.SecondShowFraction == 0 || sum > 0 && v.workload.Inventory.ShowCount > 1,
+		"traffic.checkout.second_show_fraction needs at least 2 shows, and a confirm_fraction or a release_fraction")
 }
 
 func (v *validator) requireReplicaLabels(path string, labels ...string) {

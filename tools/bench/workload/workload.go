@@ -49,6 +49,22 @@ type Inventory struct {
 	PriceLevelsPerSection int `json:"price_levels_per_section,omitempty"`
 	// CustomerLimit is 0 for none.
 	CustomerLimit int `json:"customer_limit,omitempty"`
+	// LimitGroupSize consecutive shows share one customer limit. It is 0 if each has its own.
+	LimitGroupSize int     `json:"limit_group_size,omitempty"`
+	Catalog        Catalog `json:"catalog,omitzero"`
+}
+
+// Catalog describes further shows, which get no writes after the setup.
+type Catalog struct {
+	ShowCount       int     `json:"show_count"`
+	SectionsPerShow int     `json:"sections_per_show"`
+	SeatsPerSection int     `json:"seats_per_section"`
+	SoldFraction    float64 `json:"sold_fraction"`
+}
+
+// GetSeatCount returns the number of seats in all shows of the catalog.
+func (catalog Catalog) GetSeatCount() int {
+	return catalog.ShowCount * catalog.SectionsPerShow * catalog.SeatsPerSection
 }
 
 // GetSectionCount returns the number of sections in all shows.
@@ -94,10 +110,14 @@ type Readers struct {
 	SeatMapsPerS float64 `json:"seat_maps_per_s"`
 	// ShowReadsPerS is the rate of reads of a show's counts by section and price level.
 	ShowReadsPerS float64 `json:"show_reads_per_s"`
+	// CustomerListsPerS is the rate of reads of the tickets of a customer of the catalog.
+	CustomerListsPerS float64 `json:"customer_lists_per_s,omitempty"`
 }
 
-// GetRate returns the reads of both kinds per second.
-func (readers Readers) GetRate() float64 { return readers.SeatMapsPerS + readers.ShowReadsPerS }
+// GetRate returns the reads of all kinds per second.
+func (readers Readers) GetRate() float64 {
+	return readers.SeatMapsPerS + readers.ShowReadsPerS + readers.CustomerListsPerS
+}
 
 // Protocol is that of a group's requests. Empty means ProtocolBinary.
 type Protocol string
@@ -162,6 +182,8 @@ type Checkout struct {
 	MaxDelayS       float64 `json:"max_delay_s"`
 	// RedeliveryFraction of the ended orders are sent again by another client.
 	RedeliveryFraction float64 `json:"redelivery_fraction"`
+	// SecondShowFraction of the orders add a hold in another show, and are then confirmed or released.
+	SecondShowFraction float64 `json:"second_show_fraction,omitempty"`
 }
 
 // MaxHoldTimeoutS is the largest value of Traffic.HoldTimeoutS.
@@ -371,6 +393,11 @@ func (clients *Clients) GetGroupBoundaries() []int {
 		boundaries = append(boundaries, boundary)
 	}
 	return boundaries
+}
+
+// HasMisbehavingGroup reports whether a group has another behavior than BehaviorNormal.
+func (clients *Clients) HasMisbehavingGroup() bool {
+	return slices.ContainsFunc(clients.Groups, func(group Group) bool { return group.Behavior != BehaviorNormal })
 }
 
 // CountHTTPClients returns the number of clients in the groups with ProtocolHTTP.

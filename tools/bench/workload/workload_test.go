@@ -1,12 +1,17 @@
 package workload
 
 import (
+	"encoding/json"
+	"errors"
+	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 const testDocument = `{
@@ -45,8 +50,13 @@ func TestExampleWorkloadsAreValid(t *testing.T) {
 		t.Fatalf("found %d workloads: %v", len(paths), err)
 	}
 	for _, path := range paths {
-		if _, err := Load(path, ProfileSingleMachine); err != nil {
-			t.Error(err)
+		header := struct{ Profiles []string }{[]string{ProfileSingleMachine}}
+		data, err := os.ReadFile(path)
+		require.NoError(t, errors.Join(err, json.Unmarshal(data, &header)))
+		for _, profile := range header.Profiles {
+			if _, err := Load(path, profile); err != nil {
+				t.Error(err)
+			}
 		}
 	}
 	for _, cpuCount := range []int{1, 2, 32, 256} {
@@ -95,6 +105,12 @@ func TestErrorNamesTheField(t *testing.T) {
 		{`1e2`, `1e2, "seats_per_row": 101`, "inventory.seats_per_row"},
 		{`1e2`, `1e2, "price_level_count": 6, "price_levels_per_section": 2`, "inventory.price_levels_per_section"},
 		{`1e2`, `1e2, "customer_limit": 5000`, "inventory.customer_limit"},
+		{`1e2`, `1e2, "limit_group_size": 2`, "limit_group_size needs inventory.customer_limit"},
+		{`1e2`, `1e2, "catalog": {"show_count": 1}`, "inventory.catalog.sections_per_show"},
+		{`"name": "test"`, `"readers": {"customer_lists_per_s": 1}`, "needs an inventory.catalog"},
+		{`"name": "test"`, `"cpu_counts": {"replica": 5000}`, "cpu_counts.replica"},
+		{`"queue_timeout_ms": 50`, `"call_retry_count": 1`, "clients.call_timeout_ms"},
+		{`0.25`, `0.25, "checkout": {"second_show_fraction": 1}`, "second_show_fraction needs"},
 		{`0.25`, `0.25, "checkout": {"min_delay_s": 2}`, "traffic.checkout.max_delay_s"},
 		{`0.25`, `0.25, "checkout": {"confirm_fraction": 0.6, "release_fraction": 0.6}`, "sum to at most 1"},
 		{`0.25`, `0.25, "checkout": {}, "incompressible_events": true`, "excludes traffic.checkout"},

@@ -42,6 +42,8 @@ type Shape struct {
 	// CustomerLimit, unless it is 0, applies to each SeatsPerShow consecutive seats.
 	CustomerLimit uint32 `json:"customer_limit,omitzero"`
 	SeatsPerShow  uint32 `json:"seats_per_show,omitzero"`
+	// LimitGroupSize, unless it is 0, is the number of consecutive shows that share CustomerLimit.
+	LimitGroupSize uint32 `json:"limit_group_size,omitzero"`
 	// IsEventLog says that every request has OperationAppend.
 	IsEventLog bool `json:"is_event_log,omitzero"`
 }
@@ -68,6 +70,9 @@ func (shape Shape) Validate() error {
 	}
 	if shape.CustomerLimit != 0 && shape.SeatsPerShow == 0 {
 		return fmt.Errorf("history has the customer limit %d, but no seats per show", shape.CustomerLimit)
+	}
+	if int(shape.LimitGroupSize)*int(shape.SeatsPerShow) > shape.SeatCount {
+		return fmt.Errorf("history has limit groups of %d shows, which exceed its seats", shape.LimitGroupSize)
 	}
 	return nil
 }

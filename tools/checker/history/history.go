@@ -111,6 +111,8 @@ const (
 	// EventAbandoned marks each event of an attempt whose caller has given up. The outcome of the call has a record of
 	// its own.
 	EventAbandoned
+	// EventAddsToOrder marks a hold for the reservation and the customer of an earlier hold of its client.
+	EventAddsToOrder
 )
 
 // Event records one event and, if its request was acknowledged, its result.
@@ -174,6 +176,11 @@ const (
 	// Client is 0.
 	IncidentRead
 	IncidentFailedRead
+	// IncidentReadWait is the wait of a read for a connection. Its fields are those of IncidentRead.
+	IncidentReadWait
+	// IncidentCorrectList and IncidentWrongList follow the comparison of a customer's tickets with the catalog.
+	IncidentCorrectList
+	IncidentWrongList
 )
 
 // Incident records something that happened to a client, other than a submitted request.
@@ -204,6 +211,9 @@ func NewReadIncident(scheduled, latency time.Duration) Incident {
 	return Incident{Time: scheduled, Kind: IncidentRead,
 		detail: [3]uint8{uint8(microseconds), uint8(microseconds >> 8), uint8(microseconds >> 16)}}
 }
+
+// IsOfReader reports whether the incident belongs to the readers, and so to no client.
+func (incident *Incident) IsOfReader() bool { return incident.Kind >= IncidentRead }
 
 // GetReadLatency returns the argument of NewReadIncident.
 func (incident *Incident) GetReadLatency() time.Duration {
