@@ -6,6 +6,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/clientcore"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/ticketing/admission"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
 	"github.com/palomar-seats/packlog/tools/checker/history"
@@ -43,23 +44,78 @@ func (c *client) startCall(first arrival) {
 	c.continueSending()
 }
 
+// getPriority returns the priority that the public clients give r.
+func (s *stream) getPriority(r *request) wire.Priority {
+	switch {
+	case r.deadline == 0:
+		return wire.PriorityBulk
+	case s.assignment.IsEventLog:
+		return wire.PriorityNormal
+	default:
+		return admission.GetPriority(r.events)
+	}
+}
+
+func (s *stream) newSessionRequest(r *request) clientcore.Request {
+	return clientcore.Request{Events: eventview.ViewEventBytes(r.events), Tag: uint64(r.tag), Deadline: r.deadline,
+		Priority: s.getPriority(r)}
+}
+
 func (c *client) queueCall(r *request) {
-	c.calls.push(r)
+	if c.channel != nil {
+		c.channelCalls.push(r)
+	} else {
+		if c.sessionCalls == nil {
+			c.sessionCalls = &clientcore.Queue[*request]{MaxInFlightCount: c.group.MaxInFlight}
+			if !c.stream.assignment.IsEventLog {
+				c.sessionCalls.AreRelated = eventview.SharesReservation
+			}
+		}
+		c.sessionCalls.Push(c.stream.now, c.stream.newSessionRequest(r), r)
+	}
 	c.addToBacklog()
 }
 
-// submitCalls submits the queued calls that the client can send, and ends the attempts that have timed out by now.
+func (c *client) hasQueuedCalls() bool {
+	return c.channelCalls.length > 0 || c.sessionCalls != nil && c.sessionCalls.GetLength() > 0
+}
+
+// submitCalls submits the queued calls that the client can send, and ends the attempts that have failed by now. With
+// never, it drops all.
 func (c *client) submitCalls(now time.Duration) {
-	for c.calls.length > 0 {
-		switch {
-		case (*c.calls.peek()).hasTimedOut(now):
-			c.retryCall(c.calls.pop())
-		case c.canSend():
-			c.submitCall(c.calls.pop())
-		default:
-			return
+	for calls := &c.channelCalls; calls.length > 0 && ((*calls.peek()).hasTimedOut(now) || c.canSend()); {
+		if r := calls.pop(); r.hasTimedOut(now) {
+			c.retryCall(r)
+		} else {
+			c.submitCall(r)
 		}
 	}
+	if c.sessionCalls == nil || c.isReplacing && now != never {
+		return
+	}
+	if now == never {
+		c.sessionCalls.FailAll(errAbandoned)
+	}
+	for {
+		switch call, isFound := c.sessionCalls.Pop(c.stream.now, c.session); {
+		case !isFound:
+			return
+		case call.Err == nil:
+			c.submitCall(call.Value)
+		case now == never:
+			c.dropCall(call.Value)
+		default:
+			c.retryCall(call.Value)
+		}
+	}
+}
+
+// getQueueDeadline returns the time at which submitCalls is next due for sessionCalls.
+func (c *client) getQueueDeadline() time.Duration {
+	if c.sessionCalls == nil || c.isReplacing {
+		return never
+	}
+	return c.sessionCalls.GetNextDeadline(c.session)
 }
 
 func (c *client) submitCall(r *request) {
@@ -86,13 +142,18 @@ func (c *client) startNextAttempt(r *request) bool {
 func (c *client) retryCall(r *request) {
 	if r.client = nil; c.startNextAttempt(r) {
 		c.queueCall(r)
-		return
+	} else {
+		c.dropCall(r)
 	}
+}
+
+func (c *client) dropCall(r *request) {
 	c.recordDroppedCall(r.scheduled, r.events[0].Operation)
 	c.stream.requests.release(r)
 }
 
-// abandonAttempt handles the completion of a session's request that has no result by its deadline.
+// abandonAttempt handles the completion of a session's request that an overload has refused, or that has no
+// result by its deadline.
 func (c *client) abandonAttempt(r *request, completion clientcore.Completion) {
 	if completion.Outcome == clientcore.OutcomeNotApplied && !r.hasDuplicate {
 		c.retryCall(r)

@@ -110,6 +110,7 @@ func TestChecksFindWrongAnswersToRetries(t *testing.T) {
 func TestQueuedCallIsDroppedAfterItsLastAttempt(t *testing.T) {
 	s := newTourStream(t, 1, workload.OperationMix{Lookup: 1})
 	s.groups[0].callTimeout, s.assignment.Clients.CallRetryCount = time.Second, 2
+	s.clients[0].channel = &packChannel{} // It has no session yet.
 	s.clients[0].scheduleRequest(0)
 	chunk := s.recorder.chunk
 	s.now = 3*time.Second - 1

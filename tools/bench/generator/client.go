@@ -71,9 +71,10 @@ type client struct {
 
 	lastRequest *request
 	queue       arrivalQueue
-	// With a call timeout, calls replaces queue.
-	calls queue[*request]
-	holds queue[hold]
+	// With a call timeout, one of these replaces queue. sessionCalls is the queue of the public client, or nil.
+	sessionCalls *clientcore.Queue[*request]
+	channelCalls queue[*request]
+	holds        queue[hold]
 	// dueOrders wait for a request that their checkout can replace.
 	dueOrders queue[orderHandle]
 	// recentReplies is indexed by sequence modulo its length.
@@ -136,7 +137,7 @@ func (c *client) scheduleArrival(scheduled time.Duration, content orderHandle) {
 	}
 }
 
-func (c *client) hasQueuedRequests() bool { return c.queue.length > 0 || c.calls.length > 0 }
+func (c *client) hasQueuedRequests() bool { return c.queue.length > 0 || c.hasQueuedCalls() }
 
 func (c *client) addToBacklog() {
 	if !c.isInBacklog {
@@ -221,8 +222,7 @@ func (c *client) sendRequest(r *request, scheduled arrival) {
 	}
 	c.lastRequest = r
 	var err error
-	r.sequence, err = c.session.Submit(s.now,
-		clientcore.Request{Events: eventview.ViewEventBytes(r.events), Tag: uint64(r.tag), Deadline: r.deadline})
+	r.sequence, err = c.session.Submit(s.now, s.newSessionRequest(r))
 	if err != nil {
 		panic("load generator submitted a request that its session refuses: " + err.Error())
 	}
@@ -252,7 +252,8 @@ func (c *client) OnComplete(completion clientcore.Completion) {
 	switch {
 	case errors.Is(completion.Err, clientcore.ErrInvalidReply):
 		c.completeRequest(r, history.OutcomeInvalidReply, nil)
-	case errors.Is(completion.Err, clientcore.ErrDeadline), completion.Err == nil && r.hasTimedOut(s.now):
+	case errors.Is(completion.Err, clientcore.ErrDeadline), errors.Is(completion.Err, wire.ErrOverloaded),
+		completion.Err == nil && r.hasTimedOut(s.now):
 		c.abandonAttempt(r, completion)
 	case completion.Outcome == clientcore.OutcomeApplied:
 		c.completeRequest(r, history.OutcomeAcknowledged, eventview.ViewResults(completion.Results))

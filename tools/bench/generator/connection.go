@@ -50,7 +50,7 @@ func (c *client) getSessionDeadline() time.Duration {
 	if c.channel != nil {
 		return c.channel.getCallDeadline()
 	}
-	deadline := c.session.GetNextDeadline()
+	deadline := min(c.session.GetNextDeadline(), c.getQueueDeadline())
 	if c.misbehavior != nil {
 		deadline = max(deadline, c.misbehavior.reconnectTime)
 	}
