@@ -92,7 +92,7 @@ func (options *Options) hasRunningCluster() bool {
 	return len(options.Addresses) > 0 || options.RunningCluster != nil
 }
 
-// sharesSockets is false if a client may need an ICMP error or a socket buffer of its own, or must be routed by its port.
+// sharesSockets is false if a client may need an ICMP error, or a socket buffer or a flow of its own.
 func (options *Options) sharesSockets() bool {
 	return !options.HasSocketPerClient && !options.hasRunningCluster() && !options.hasFaults() &&
 		options.Transport != clientcore.TransportTCP && !options.Workload.Clients.HasMisbehavingGroup()

@@ -14,7 +14,7 @@ func TestConnectionsOnASharedSocketReceiveTheirOwnBytes(t *testing.T) {
 		port, server, _ := startDatagramEcho(t, "127.0.0.9", configuration)
 		options := DialOptions{TLS: configuration, Datagram: true, SharesSocket: true,
 			SourceAddress: netip.MustParseAddr("127.0.0.8")}
-		loop, handlers := startLoop(t), make([]*testHandler, 4)
+		loop, handlers, address := startLoop(t), make([]*testHandler, 4), formatAddress("127.0.0.9", port)
 		for index := range handlers {
 			expected, received := bytes.Repeat([]byte{byte(index)}, 100_000), []byte(nil)
 			handler := newTestHandler()
@@ -31,7 +31,7 @@ func TestConnectionsOnASharedSocketReceiveTheirOwnBytes(t *testing.T) {
 				return len(data)
 			}
 			handlers[index] = handler
-			runOnLoop(t, loop, func() { loop.Dial(formatAddress("127.0.0.9", port), options, awaitingHandler{handler}) })
+			runOnLoop(t, loop, func() { loop.Dial(address, options, awaitingHandler{handler}) })
 		}
 		for _, handler := range handlers {
 			clientReason, serverReason := receiveValue(t, handler.closed), receiveValue(t, server.closed)

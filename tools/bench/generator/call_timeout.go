@@ -41,7 +41,9 @@ func (c *client) startCall(first arrival) {
 	r := c.buildRequest(first)
 	r.arrival, r.deadline = first, first.scheduled+c.group.callTimeout
 	c.queueCall(r)
-	c.continueSending()
+	if c.continueSending(); !c.hasQueuedCalls() {
+		c.countSender()
+	}
 }
 
 // getPriority returns the priority that the public clients give r.

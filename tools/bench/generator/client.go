@@ -120,20 +120,24 @@ func (c *client) scheduleArrival(scheduled time.Duration, content orderHandle) {
 	next := arrival{scheduled, uint32(min((s.now - scheduled).Microseconds(), math.MaxUint32)), content}
 	switch {
 	case c.group.callTimeout != 0:
-		s.run.senderCount++
 		c.startCall(next)
 	case s.now-scheduled > s.queueTimeout+timerResolution: // The generator itself is too late.
 		c.dropRequest(next)
 	case c.queue.length == 0 && c.canSend():
-		if c.lastArrivalTime != s.now && s.packer == nil {
-			c.lastArrivalTime = s.now
-			s.run.senderCount++
-		}
+		c.countSender()
 		c.sendRequest(c.buildRequest(next), next)
 		c.armTimer()
 	default: // Whatever lets the client send again calls continueSending.
 		c.queue.push(next)
 		c.addToBacklog()
+	}
+}
+
+// countSender follows an arrival that makes the client send.
+func (c *client) countSender() {
+	if s := c.stream; c.lastArrivalTime != s.now && s.packer == nil {
+		c.lastArrivalTime = s.now
+		s.run.senderCount++
 	}
 }
 
