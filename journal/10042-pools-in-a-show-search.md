@@ -15,3 +15,10 @@ A search without a price level takes pool tickets too, because it means any leve
 searches would take. A pool that is not for the public needs an allocation.
 
 The tickets belong to the order line, so retries, ended holds and refunds need no new rule. Their numbers are chosen as for a transfer, so that a redelivered event for an earlier ticket cannot address them.
+
+**Cost.** Three alternating runs on one core of a busy machine, median ns per request, before and after all four changes of rules version 6. They show no difference beyond the noise.
+
+| Benchmark | Before | After |
+| --- | --- | --- |
+| `BenchmarkRejectedHoldInShow`, 100 sections | 152, 99, 124 | 108, 107, 116 |
+| `BenchmarkTourOpening` | 448, 388, 395 | 448, 384, 447 |

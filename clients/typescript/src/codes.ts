@@ -175,6 +175,12 @@ export const EVENT_FLAGS = {
   classNames: 32,
   oneShow: 64,
   expiredOnly: 128,
+  /** In create_show and set_customer_limit: a show with a customer limit accepts holds without a customer ID. */
+  allowAnonymous: 4,
+  /** In set_customer_limit: it reverts allowAnonymous. */
+  requireCustomerId: 128,
+  /** In confirm; see voidPayment. */
+  void: 128,
 } as const;
 
 /** The name of a code that a newer server defines. */

@@ -369,6 +369,24 @@ export abstract class Operations {
     }
   }
 
+  /**
+   * Rejects a payment that was not sent, as after a rejection by resolveSeat, so that no redelivery buys a seat with it
+   * within an hour. Void the payment once this resolves. The RejectionError operation_id_conflict means that an earlier
+   * delivery has sold seats. After any other error, repeat the call.
+   */
+  async voidPayment({ show, reservationId, paymentId }: Payment, options?: RequestOptions): Promise<void> {
+    checkTypes('number', { show });
+    checkTypes('string', { reservationId, paymentId });
+    try {
+      const fields = { flags: EVENT_FLAGS.void, show, section: 0, seat: 0, reservationId, operationId: paymentId };
+      await this.applyEvent({ operation: 'confirm', ...fields }, options);
+    } catch (error) {
+      if (!(error instanceof RejectionError) || error.status === 'operation_id_conflict') throw error;
+      if (error.status === 'reservation_ended' || error.status === 'channel_mismatch') return;
+      throw new OutcomeUnknownError(error.code, `the payment is not rejected yet: ${error.message}`, { cause: error });
+    }
+  }
+
   /** Holds free seats, or tickets of a pool. */
   hold(hold: HoldArguments, options?: RequestOptions): Promise<SeatsResult> {
     return this.#changeSeats('hold', hold, options);
@@ -380,8 +398,8 @@ export abstract class Operations {
   }
 
   /**
-   * Holds adjacent seats in the best section of a show that has them, with one event. A retry returns the same seats.
-   * The rejection is sold_out only if each selected section is sold out.
+   * Holds adjacent seats in the best section of a show that has them, or else tickets of a pool, with one event.
+   * A retry returns the same seats. The rejection is sold_out only if each selected section is sold out.
    */
   async holdInShow(search: ShowSearchArguments, options?: RequestOptions): Promise<SeatsResult> {
     const hold = { ...copyEventFields(search), seat: search.orderLine ?? 0 };

@@ -10,6 +10,7 @@ import {
   createId,
   type Credential,
   type Event,
+  EVENT_FLAGS,
   NotAppliedError,
   PacklogError,
   RejectionError,
@@ -354,6 +355,31 @@ for (const usesTls of [false, true]) {
         (await client.getReservation(order.reservationId)).map(({ show }) => show),
         [44],
       );
+    });
+
+    it('requires a customer ID, and sells nothing for a voided payment', async (context) => {
+      const client = await connectClient(context, cluster.getClientConfig());
+      const pool = { show: 70, section: 0 };
+      await client.applyChain([
+        { operation: 'create_show', show: pool.show, value: 4 },
+        { operation: 'create_pool', ...pool, value: 10 },
+      ]);
+      const tickets = { ...pool, seat: 0, quantity: 2, reservationId: createId() };
+      assert.equal((await client.getSaleSettings(pool.show)).requiresCustomerId, true);
+      await assert.rejects(client.applyEvent({ operation: 'hold', ...tickets }), {
+        name: 'RejectionError',
+        status: 'customer_id_required',
+      });
+      const flags = EVENT_FLAGS.allowAnonymous;
+      await client.applyEvent({ operation: 'set_customer_limit', flags, show: pool.show, value: 4 });
+
+      const voided = { ...tickets, paymentId: createId() };
+      await client.voidPayment(voided);
+      await client.applyEvent({ operation: 'hold', ...tickets });
+      await assert.rejects(client.confirmPayment(voided), { name: 'RejectionError', status: 'reservation_ended' });
+      const captured = { ...tickets, paymentId: createId() };
+      await client.confirmPayment(captured);
+      await assert.rejects(client.voidPayment(captured), { name: 'RejectionError', status: 'operation_id_conflict' });
     });
 
     it('rejects a search that lists a pool', async (context) => {
