@@ -48,7 +48,7 @@ func (l *Log) createUploaders() {
 	l.archiver.recent = &recentPrepares{}
 	for _, store := range l.options.Archives {
 		l.archiver.uploaders = append(l.archiver.uploaders, &uploader{
-			log: l, store: store, wake: make(chan struct{}, 1), legacySizes: map[ArchiveFile]int{},
+			log: l, store: store, wake: make(chan struct{}, 1),
 		})
 	}
 }

@@ -62,7 +62,6 @@ type uploader struct {
 	recyclingListing
 	takeover
 	compaction
-	legacySizes map[ArchiveFile]int
 	// buffers hold the prepares of the uploads in progress.
 	buffers [maxConcurrentUploadCount][]byte
 	pacer   Pacer

@@ -35,19 +35,17 @@ type coveredFiles struct {
 }
 
 func (u *uploader) isSmall(rawSize int) bool {
-	return rawSize > 0 && rawSize < u.log.getArchiveFileSize()/smallFileDivisor
+	return rawSize < u.log.getArchiveFileSize()/smallFileDivisor
 }
 
 // groupCoveredFiles takes the files up to lastOp whose size is known.
-func (s *storeScan) groupCoveredFiles(lastOp uint64, legacySizes map[ArchiveFile]int) (groups []coveredFiles) {
+func (s *storeScan) groupCoveredFiles(lastOp uint64) (groups []coveredFiles) {
 	for _, file := range sortLongestFirst(s.files) {
 		last := len(groups) - 1
 		switch {
-		case file.IsLegacy() && legacySizes[file.ArchiveFile] == 0 || file.LastOp > lastOp || file.LastOp <= s.startOp:
+		case file.IsLegacy() || file.LastOp > lastOp || file.LastOp <= s.startOp:
 		case last >= 0 && groups[last].cover.coversOps(file.ArchiveFile):
-			if groups[last].cover.IsLegacy() == file.IsLegacy() {
-				groups[last].parts = append(groups[last].parts, file.ArchiveFile)
-			}
+			groups[last].parts = append(groups[last].parts, file.ArchiveFile)
 		default:
 			groups = append(groups, coveredFiles{cover: file.ArchiveFile})
 		}
@@ -66,7 +64,7 @@ func (u *uploader) planCompaction(groups []coveredFiles) {
 				u.deletions = append(u.deletions, group)
 			}
 		}
-		size := u.getRawSize(group.cover)
+		size := group.cover.RawSize
 		if len(run) > 0 && (group.cover.FirstOp > run[len(run)-1].LastOp+1 ||
 			runSize+size > u.log.getArchiveFileSize()) {
 			u.planMerge(run, runSize)
@@ -81,7 +79,7 @@ func (u *uploader) planCompaction(groups []coveredFiles) {
 
 func (u *uploader) planMerge(run []ArchiveFile, runSize int) {
 	for ; len(run) > 1 && !u.refusesDeletion; run = run[1:] {
-		firstSize := u.getRawSize(run[0])
+		firstSize := run[0].RawSize
 		if runSize -= firstSize; runSize >= firstSize/mergeGrowthDivisor {
 			u.merges = append(u.merges, run)
 			return
@@ -126,7 +124,8 @@ func (u *uploader) mergeFiles(run []ArchiveFile) {
 	if len(merged) == 0 || merged[len(merged)-1].Op == run[0].LastOp {
 		return
 	}
-	if file := u.describeFile(merged); file.Upload(u.store, u.log.getArchiveOrigin(), merged, nil) == nil {
+	file := NewArchiveFile(u.historyID, merged)
+	if file.Upload(u.store, u.log.getArchiveOrigin(), merged, nil) == nil {
 		// The next listing is less than an interval away, so only an early merge counts as listed.
 		u.wasListed[file] = u.passCount == u.listedPassCount
 	}
@@ -138,7 +137,6 @@ func (u *uploader) deleteCoveredFiles(cover ArchiveFile, parts []ArchiveFile) {
 		if err == nil && part.matchesTags(part.selectPrepares(prepares)) {
 			err = u.store.DeleteObject(part.GetName())
 			u.refusesDeletion = errors.Is(err, fs.ErrPermission)
-			delete(u.legacySizes, part)
 		}
 	}
 }

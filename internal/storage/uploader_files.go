@@ -116,7 +116,7 @@ func (u *uploader) uploadFiles(contents ...[]*wire.Prepare) error {
 	}
 	waitForPrevious := func() error { return nil }
 	for _, prepares := range contents {
-		file, waitForParent := u.describeFile(prepares), waitForPrevious
+		file, waitForParent := NewArchiveFile(u.historyID, prepares), waitForPrevious
 		upload := sync.OnceValue(func() error {
 			err := file.Upload(u.store, u.log.getArchiveOrigin(), prepares, waitForParent)
 			if err == nil && !u.storeID.IsZero() { // The volume may have changed during a long pass.

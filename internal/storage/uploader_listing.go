@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"io/fs"
-	"maps"
 	"slices"
 
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
@@ -126,10 +125,10 @@ func (u *uploader) startScan(isPeriodic bool) {
 	results, result := make(chan scanResult, 1), scanResult{storeScan: storeScan{selector: u.selector}}
 	u.scanResult, u.addedRanges = results, nil
 	result.isPeriodic, result.isForRecycling = isPeriodic, u.log.isListingDue()
-	historyID, archivedOp, legacySizes := u.historyID, u.archivedOp, maps.Clone(u.legacySizes)
+	historyID, archivedOp := u.historyID, u.archivedOp
 	scan := func() {
 		if result.err = result.scanStore(u.store, historyID, u.log); result.err == nil && isPeriodic {
-			result.groups = result.groupCoveredFiles(max(archivedOp, result.comparedOp), legacySizes)
+			result.groups = result.groupCoveredFiles(max(archivedOp, result.comparedOp))
 		}
 		if results <- result; result.isForRecycling {
 			u.requestPass()

@@ -263,24 +263,6 @@ func TestUploadReplacesOnlyACorruptObject(t *testing.T) {
 	}
 }
 
-func TestFilesHaveTheLegacyFormatUntilTheCatalogStarts(t *testing.T) {
-	volume, prepares := vfs.NewMemoryFileSystem(testBlockSize, 1), buildChain(newRandom(1), wire.PrepareHeader{}, 1, 9)
-	options := newCatalogOptions(volume)
-	options.SegmentSize = 1 << 20
-	storage := openStorage(t, vfs.NewMemoryFileSystem(testBlockSize, 1), options)
-	storage.Log.SetCatalog(catalog.GetUnstarted(), true)
-	commitAndArchive(t, storage, prepares[:8])
-	completeCompaction(storage)
-	storage.Log.SetCatalog(&catalog.Catalog{UncataloguedOp: 8}, true)
-	commitAndArchive(t, storage, prepares[8:])
-	expected := []ArchiveFile{
-		{HistoryID: testHistoryID, FirstOp: 1, LastOp: 8, ReplicaIndex: 1}, NewArchiveFile(testHistoryID, prepares[8:]),
-	}
-	if files := listArchive(t, volume); !slices.Equal(files, expected) {
-		t.Fatalf("archive is %+v, expected %+v", files, expected)
-	}
-}
-
 func TestUploadToAVolumeThatHasJustChangedDoesNotCount(t *testing.T) {
 	volume := vfs.NewMemoryFileSystem(testBlockSize, 1)
 	changing := renameHookFileSystem{volume, func() error { return volume.Remove(StoreIDFileName) }}

@@ -37,7 +37,6 @@ const archivedCheckpointBytesPerSecond = 64 << 20
 var (
 	errBackupInProgress = errors.New("this replica is already sending a backup")
 	errNoHistory        = errors.New("this replica has not joined a history yet")
-	errConsumerTooOld   = errors.New("upgrade the consumer to packlog 0.4 or later")
 )
 
 func (h *replicaHost) openFeed(stateExecutor *executor.Executor) (err error) {
@@ -151,9 +150,6 @@ func (h *replicaHost) serveFeedStatus(request *http.Request, output io.Writer) e
 	h.feed.DescribeOldest(&status)
 	if request.URL.Query().Has(changestream.LineageParameter) {
 		status.Lineage = h.feed.Archive.GetLineage()
-	} else if len(status.EarlierRanges) > 0 && len(h.feed.GetStatus().MissingRanges) > 0 {
-		return fmt.Errorf("%w: it would not notice that ops before %d may be missing", errConsumerTooOld,
-			status.OldestOp)
 	}
 	status.Forks, status.Restores = h.getForkedHistories(), h.getRestoredHistories()
 	h.describeForkOmissions(&status)
@@ -221,14 +217,14 @@ func (h *replicaHost) checkHistory(request *http.Request) error {
 	return nil
 }
 
-// checkStreamStart refuses to resume at an op of an unnamed history, as the consumer of version 0.1 would.
+// checkStreamStart refuses to resume at an op of an unnamed history.
 func checkStreamStart(query url.Values) error {
 	switch from := query.Get(changestream.FromParameter); from {
 	case "1", changestream.FromOldest, changestream.FromSnapshot:
 	default:
 		if query.Get(changestream.HistoryParameter) == "" {
-			return fmt.Errorf("%s=%.40s needs the parameter %s: add it, or %w", changestream.FromParameter, from,
-				changestream.HistoryParameter, errConsumerTooOld)
+			return fmt.Errorf("%w: %s=%.40s needs the parameter %s", changefeed.ErrInvalidStart,
+				changestream.FromParameter, from, changestream.HistoryParameter)
 		}
 	}
 	return nil
@@ -300,8 +296,7 @@ func getHistoryStatusCode(err error) int {
 	switch {
 	case errors.Is(err, storage.ErrNotRetained) && !errors.Is(err, changefeed.ErrAwaitingRepair):
 		return http.StatusGone
-	case errors.Is(err, changefeed.ErrInvalidStart) || errors.Is(err, errConsumerTooOld) || isNumberError ||
-		errors.Is(err, errInvalidFilter):
+	case errors.Is(err, changefeed.ErrInvalidStart) || isNumberError || errors.Is(err, errInvalidFilter):
 		return http.StatusBadRequest
 	}
 	return http.StatusServiceUnavailable
