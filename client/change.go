@@ -24,6 +24,8 @@ type (
 
 // The starts of a subscription.
 const (
+	// StartFirst, the default, begins at the first change of the log, and fails if that is gone.
+	StartFirst = logclient.StartFirst
 	// StartOldest begins at the oldest change that a replica has. See logclient.StartOldest.
 	StartOldest = logclient.StartOldest
 	// StartLatest includes every change that is committed after Subscribe.

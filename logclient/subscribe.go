@@ -31,15 +31,18 @@ type Start int
 
 // The starts of a subscription.
 const (
-	// StartOldest begins at the oldest change that a replica has. It needs the answers of all replicas if each of those
-	// that answer may lack changes that are within the retention.
-	StartOldest Start = iota
+	// StartFirst begins at the first change of the log. Subscribe fails with ErrOffsetNotRetained if earlier changes
+	// than the oldest retained one were recycled, pruned or lost, or precede a restore.
+	StartFirst Start = iota
 	// StartLatest begins after the last change that a reachable replica has executed, so it includes
 	// every change that is committed after Subscribe.
 	StartLatest
 	// StartSnapshot begins with records that list the state, and continues with the later changes. Not every
 	// application has snapshots.
 	StartSnapshot
+	// StartOldest begins at the oldest change that a replica has, also if earlier ones are gone. It needs the answers of
+	// all replicas if each of those that answer may lack changes that are within the retention.
+	StartOldest
 )
 
 const (
@@ -116,7 +119,7 @@ type Subscription[C any] struct {
 	nextOffset Offset
 	// snapshotPosition holds the op of an unfinished snapshot and the number of its delivered changes.
 	snapshotPosition Offset
-	// startSources are the replicas that had the first change of StartOldest, until it is delivered.
+	// startSources are the replicas that had the oldest change, until it is delivered.
 	startSources []int
 	// startStatuses are those from which that change was chosen.
 	startStatuses map[int]*changestream.Status
@@ -221,12 +224,12 @@ func (c *SubscribeConfig) getAccess() (Config, error) {
 
 func (c *SubscribeConfig) checkStart() error {
 	switch {
-	case c.Start < StartOldest || c.Start > StartSnapshot:
-		return fmt.Errorf("the Start is %d, expected StartOldest, StartLatest or StartSnapshot", c.Start)
+	case c.Start < StartFirst || c.Start > StartOldest:
+		return fmt.Errorf("the Start is %d, expected StartFirst, StartOldest, StartLatest or StartSnapshot", c.Start)
 	case c.From.IsInSnapshot():
 		return fmt.Errorf("%w: offset %s lies inside it; discard its changes and start from a new snapshot",
 			ErrSnapshotInterrupted, c.From)
-	case c.From != Offset{} && (c.From.Op == 0 || c.Start != StartOldest):
+	case c.From != Offset{} && (c.From.Op == 0 || !c.Start.isAtBeginning()):
 		return fmt.Errorf("the From offset is %s, expected a positive Op and no Start", c.From)
 	}
 	return nil
@@ -239,7 +242,7 @@ func (s *Subscription[C]) resolveRange(ctx context.Context) error {
 		return err
 	}
 	statuses := monitor.getStatuses()
-	startsAtOldest := config.From == (Offset{}) && config.Start == StartOldest
+	startsAtOldest := config.From == (Offset{}) && config.Start.isAtBeginning()
 	if startsAtOldest || config.StopsAtEnd {
 		// Retry each replica without a status, which may have older or newer changes than the others.
 		maps.Copy(statuses, monitor.fetchStatuses(ctx, func(index int) bool { return statuses[index] == nil }))
@@ -271,6 +274,9 @@ func (s *Subscription[C]) resolveRange(ctx context.Context) error {
 		if err := s.confirmOldest(ctx, statuses); err != nil {
 			return err
 		}
+		if err := s.checkHasFirstChange(ctx); err != nil {
+			return err
+		}
 	} else if config.Start == StartLatest {
 		s.nextOffset.Op = s.endOp + 1
 	}
@@ -282,7 +288,7 @@ func (s *Subscription[C]) resolveRange(ctx context.Context) error {
 	return monitor.registerConsumer(ctx, statuses)
 }
 
-// GetStartOffset returns the From that resumes before the first batch. It is zero for StartOldest and StartSnapshot.
+// GetStartOffset returns the From that resumes before the first batch. It is zero without From or StartLatest.
 func (s *Subscription[C]) GetStartOffset() Offset { return s.startOffset }
 
 // Receive returns the next batch, which the caller owns. After an error of ctx it may be called again;

@@ -116,15 +116,17 @@ func TestOldestNeedsASilentReplicaOnlyIfTheOthersMayLackOps(t *testing.T) {
 		status: changestream.Status{OldestOp: 4, MayLackOlderOps: true}, serveStream: serveWholeFeed,
 	}
 	config := SubscribeConfig{AdminAddresses: startMockReplicas(t, mockReplica{}, replaced, replaced)}
-	config.Timeout, config.StopsAtEnd = time.Second, true
+	config.Timeout, config.StopsAtEnd, config.Start = time.Second, true, StartOldest
 	if _, err := countChanges(t, config); !strings.Contains(err.Error(), "start at offset 01020304-4-0") {
 		t.Fatalf("error is %v, expected one about older changes", err)
 	}
 	config.AllowsStaleEnd = true
 	requireOpCount(t, config, 2)
-	requireOpCount(t, SubscribeConfig{AdminAddresses: startMockReplicas(t, replaced, replaced, replaced)}, 2)
+	config = SubscribeConfig{AdminAddresses: startMockReplicas(t, replaced, replaced, replaced), Start: StartOldest}
+	requireOpCount(t, config, 2)
 	recycled := mockReplica{status: changestream.Status{OldestOp: 2}, serveStream: serveWholeFeed}
-	requireOpCount(t, SubscribeConfig{AdminAddresses: startMockReplicas(t, mockReplica{}, recycled, replaced)}, 4)
+	config.AdminAddresses = startMockReplicas(t, mockReplica{}, recycled, replaced)
+	requireOpCount(t, config, 4)
 }
 
 func TestOldestCrossesTheGapOfEachReplicaOrFails(t *testing.T) {

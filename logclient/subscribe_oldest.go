@@ -52,8 +52,8 @@ func (s *Subscription[C]) confirmOldest(ctx context.Context, statuses map[int]*c
 		if time.Now().After(deadline) {
 			s.nextOffset.Cluster = s.monitor.findOffsetPrefix(s.nextOffset.Op)
 			return fmt.Errorf("the %d replicas that answer start at offset %s, but another may have older changes; "+
-				"list and start all replicas, start from that offset, or set AllowsStaleEnd (--allow-stale)",
-				countReplicasWithOps(statuses), s.nextOffset)
+				"list and start all replicas, start from that offset, or set StartOldest and AllowsStaleEnd "+
+				"(--from oldest --allow-stale)", countReplicasWithOps(statuses), s.nextOffset)
 		}
 		if err := waitForRetry(ctx); err != nil {
 			return err
@@ -61,6 +61,21 @@ func (s *Subscription[C]) confirmOldest(ctx context.Context, statuses map[int]*c
 		maps.Copy(statuses, s.monitor.fetchStatuses(ctx, func(int) bool { return true }))
 	}
 	return nil
+}
+
+// checkHasFirstChange follows confirmOldest. With StartFirst it fails if an op before nextOffset may have had a change.
+func (s *Subscription[C]) checkHasFirstChange(ctx context.Context) error {
+	oldestOp := s.nextOffset.Op
+	if s.config.Start != StartFirst || oldestOp <= 1 {
+		return nil
+	}
+	for index := range s.startStatuses {
+		if op, err := s.monitor.fetchSkipOp(ctx, index, Offset{Op: 1}); err == nil && op >= oldestOp {
+			return nil
+		}
+	}
+	return fmt.Errorf("%w: the changes before offset %s are gone; to start there, set StartOldest (--from oldest, or "+
+		"from=oldest over HTTP)", ErrOffsetNotRetained, Offset{Cluster: s.monitor.findOffsetPrefix(oldestOp), Op: oldestOp})
 }
 
 // isFirstOpUnconfirmed reports whether an event log starts after op 1, and none of the replicas that can serve it knows
@@ -117,12 +132,12 @@ func (s *Subscription[C]) isStartPruned(ctx context.Context, index int) bool {
 	return status != nil && op < status.OldestOp && !slices.ContainsFunc(status.EarlierRanges, containsOp)
 }
 
-// advanceExpiredStart resolves the start again if it has aged out before the first stream, so that all
+// advanceExpiredStart resolves StartOldest again if it has aged out before the first stream, so that all
 // startSources are in notRetaining. It reports whether the start has moved. It does not wait for a
 // replica that was silent then and is now, since the new start would age out meanwhile.
 func (s *Subscription[C]) advanceExpiredStart(ctx context.Context, notRetaining []int) bool {
 	mayRetain := func(index int) bool { return !slices.Contains(notRetaining, index) }
-	if len(s.startSources) == 0 || slices.ContainsFunc(s.startSources, mayRetain) {
+	if s.config.Start != StartOldest || len(s.startSources) == 0 || slices.ContainsFunc(s.startSources, mayRetain) {
 		return false
 	}
 	required := s.monitor.getStatuses()

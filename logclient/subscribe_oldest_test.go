@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -28,6 +29,8 @@ type partialReplica struct {
 	restartStatusNumber int64
 	// The replica is down after the status call with lastStatusNumber, if that is positive.
 	lastStatusNumber int64
+	// hasNoEarlierChange says that the ops before oldestOp are known to be empty.
+	hasNoEarlierChange bool
 }
 
 func (r partialReplica) startServer(t *testing.T, isPrimary bool) string {
@@ -42,6 +45,8 @@ func (r partialReplica) startServer(t *testing.T, isPrimary bool) string {
 		isStatusCall := request.URL.Path == changestream.StatusPath
 		firstOp, _ := strconv.ParseUint(request.URL.Query().Get(changestream.FromParameter), 10, 64)
 		switch {
+		case r.hasNoEarlierChange && strings.HasPrefix(request.URL.Path, changestream.SkipPath):
+			_ = json.NewEncoder(writer).Encode(r.oldestOp)
 		case r.isDown || r.lastStatusNumber > 0 && statusCount.Load() >= r.lastStatusNumber ||
 			!isStatusCall && streamCount.Add(1) <= r.busyCount:
 			http.Error(writer, "unavailable", http.StatusServiceUnavailable)
@@ -108,7 +113,7 @@ func TestSubscriptionFromOldestDeliversTheLongestHistoryAndEnds(t *testing.T) {
 			for index, replica := range test.replicas {
 				addresses = append(addresses, replica.startServer(t, index == 0))
 			}
-			seats, err := receiveSeats(t, SubscribeConfig{AdminAddresses: addresses})
+			seats, err := receiveSeats(t, SubscribeConfig{AdminAddresses: addresses, Start: StartOldest})
 			expectedCount := (afterLastOp - test.expectedFirstOp) * feedChangesPerOp
 			if !errors.Is(err, io.EOF) || len(seats) != expectedCount {
 				t.Errorf("received %d changes and error %v, expected %d and io.EOF", len(seats), err, expectedCount)
@@ -142,9 +147,27 @@ func TestSubscriptionFailsIfNoReplicaReachesItsEnd(t *testing.T) {
 func TestExpiredStartIsNotResolvedWithoutARestartingReplica(t *testing.T) {
 	primary, backup := partialReplica{oldestOp: 2, restartStatusNumber: 2},
 		partialReplica{oldestOp: 4, installsCheckpoint: true}
-	seats, err := receiveSeats(t,
-		SubscribeConfig{AdminAddresses: []string{primary.startServer(t, true), backup.startServer(t, false)}})
+	addresses := []string{primary.startServer(t, true), backup.startServer(t, false)}
+	seats, err := receiveSeats(t, SubscribeConfig{AdminAddresses: addresses, Start: StartOldest})
 	if !errors.Is(err, ErrOffsetNotRetained) || len(seats) > 0 {
 		t.Fatalf("received %d changes and error %v, expected none and ErrOffsetNotRetained", len(seats), err)
+	}
+}
+
+func TestDefaultStartOmitsNoChange(t *testing.T) {
+	for name, replica := range map[string]partialReplica{
+		"the first ops are recycled":            {oldestOp: 3},
+		"all ops are recycled":                  {oldestOp: feedOpCount + 1},
+		"the first op is recycled at the start": {oldestOp: 3, installsCheckpoint: true},
+	} {
+		seats, err := receiveSeats(t, SubscribeConfig{AdminAddresses: []string{replica.startServer(t, true)}})
+		if !errors.Is(err, ErrOffsetNotRetained) || len(seats) > 0 {
+			t.Errorf("%s: received %d changes and error %v, expected ErrOffsetNotRetained", name, len(seats), err)
+		}
+	}
+	address := partialReplica{oldestOp: feedOpCount, hasNoEarlierChange: true}.startServer(t, true)
+	seats, err := receiveSeats(t, SubscribeConfig{AdminAddresses: []string{address}})
+	if !errors.Is(err, io.EOF) || len(seats) != feedChangesPerOp {
+		t.Errorf("after empty ops, received %d changes and error %v, expected %d", len(seats), err, feedChangesPerOp)
 	}
 }

@@ -59,7 +59,7 @@ func TestOldestOmitsAnEarlierHistoryThatAPruneHasDisconnected(t *testing.T) {
 		for index := range 3 {
 			addresses = append(addresses, startRestoredReplica(t, index, index < test.prunedReplicaCount))
 		}
-		seats, err := receiveSeats(t, SubscribeConfig{AdminAddresses: addresses})
+		seats, err := receiveSeats(t, SubscribeConfig{AdminAddresses: addresses, Start: StartOldest})
 		expectedCount := (feedOpCount + 1 - test.expectedFirstOp) * feedChangesPerOp
 		if !errors.Is(err, io.EOF) || len(seats) != expectedCount {
 			t.Errorf("with %d pruned replicas, received %d changes and error %v, expected %d and io.EOF",

@@ -49,9 +49,9 @@ and no duplicate.
 With --consumer the replicas track the offset under that name, also after the
 command has ended, and "packlog status" and the alerts show its lag.
 
-The exit status is 2 if the offset is no longer retained or a snapshot cannot be
-finished; start again with --from snapshot, which first lists every held and
-sold seat.`,
+The exit status is 2 if the first change or the offset is no longer retained, or
+a snapshot cannot be finished. Use --from oldest for the changes that remain, or
+--from snapshot, which first lists every held and sold seat.`,
 		Example: `  packlog tail
   packlog tail --from latest --follow
   packlog tail --after 5f3a9c01-1042-7 --follow --consumer billing
@@ -72,8 +72,8 @@ sold seat.`,
 		},
 	}
 	flags.addFeedFlags(command)
-	command.Flags().StringVar(&flags.from, "from", "oldest",
-		"`start`: oldest, latest, snapshot, or the offset of the first change")
+	command.Flags().StringVar(&flags.from, "from", "first",
+		"`start`: first, oldest (which accepts that earlier changes are gone), latest, snapshot, or an offset")
 	command.Flags().StringVar(&flags.after, "after", "", "resume after the change with this `offset`")
 	command.MarkFlagsMutuallyExclusive("from", "after")
 	command.Flags().BoolVarP(&flags.follows, "follow", "f", false, "wait for new changes instead of exiting at the end")
@@ -134,9 +134,11 @@ func (f *tailFlags) runTail(command *cobra.Command) (err error) {
 		return errors.New("--no-old-disk needs --lost")
 	case f.excludesUnrecordedPromotions && !f.listsLost:
 		return errors.New("--no-unrecorded-promotion needs --lost")
-	case len(f.archiveDirectories) > 0 && config.Start != logclient.StartOldest:
-		return fmt.Errorf("--from is %s, expected oldest or an offset with --archive", f.from)
+	case len(f.archiveDirectories) > 0 &&
+		(config.Start == logclient.StartLatest || config.Start == logclient.StartSnapshot):
+		return fmt.Errorf("--from is %s, expected first, oldest or an offset with --archive", f.from)
 	case len(f.archiveDirectories) > 0:
+		f.requiresFirstOp = config.Start == logclient.StartFirst && config.From == (logclient.Offset{})
 		return f.printArchivedChanges(command, config.From)
 	case !f.stop.IsZero() || !f.expectedEnd.IsZero() || f.trustsClusterFile:
 		return errors.New("--to-op, --expect-through and --trust-cluster-file need --archive")

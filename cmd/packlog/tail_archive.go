@@ -19,6 +19,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/node/server"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/logclient"
 )
 
@@ -27,6 +28,8 @@ type archiveFlags struct {
 	archiveDirectories []string
 	stop, expectedEnd  backup.ExpectedEnd
 	trustsClusterFile  bool
+	// requiresFirstOp is set until a read from logclient.StartFirst has begun at op 1.
+	requiresFirstOp bool
 }
 
 func (f *archiveFlags) addArchiveFlags(command *cobra.Command) {
@@ -152,6 +155,9 @@ func (f *tailFlags) printHistory(
 	appendOp := f.selectOpFormat(application.Name, func() *replay.State { return lastState })
 	ancestry := history.ReadAncestry(command.Context())
 	printOp := func(header *wire.PrepareHeader, changes executor.Changes) error {
+		if err := f.checkStart(ancestry, header.Op); err != nil {
+			return err
+		}
 		isInherited := false // The next history prints such an op.
 		for _, point := range points {
 			if from.Op > point.LastOp || header.Op <= point.LastOp {
@@ -171,7 +177,20 @@ func (f *tailFlags) printHistory(
 		return err
 	}
 	err := backup.ReadChanges(command.Context(), history, newState, from.Op, f.stop.Op, printOp)
+	if err == nil { // No op may have followed the checkpoint.
+		err = f.checkStart(ancestry, lastState.Head.Op+1)
+	}
 	return errors.Join(err, writer.Flush())
+}
+
+// checkStart takes the next op to print.
+func (f *archiveFlags) checkStart(ancestry archive.Ancestry, op uint64) error {
+	if f.requiresFirstOp && op > 1 {
+		return fmt.Errorf("the changes before offset %s are %w in these stores; to start there, pass --from oldest",
+			getArchiveOffset(ancestry, op), storage.ErrNotRetained)
+	}
+	f.requiresFirstOp = false
+	return nil
 }
 
 func getArchiveOffset(ancestry archive.Ancestry, op uint64) logclient.Offset {

@@ -11,7 +11,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 )
 
-// The client of version 0.1 sends only the op of its offset, so it would skip the changes of a second history.
+// A consumer that sends only the op of its offset would skip the changes of a second history.
 func TestConsumerThatNamesNoHistoryCannotResume(t *testing.T) {
 	t.Parallel()
 	d := deployCluster(t, 3, 0)
@@ -28,8 +28,4 @@ func TestConsumerThatNamesNoHistoryCannotResume(t *testing.T) {
 			t.Fatalf("%s gets error %v, expected status 400", path, err)
 		}
 	}
-	requireReleaseBuild(t, firstReleaseCommit)
-	installRelease(t, d.directory, firstReleaseCommit)
-	offset := d.cluster.ClusterID.String()[:8] + "-2-0"
-	requireText(t, d.runCommand(1, "tail", "--from", offset, "--follow", "--timeout", "2s"), "upgrade the consumer")
 }

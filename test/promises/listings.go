@@ -80,7 +80,7 @@ var continuationPattern = regexp.MustCompile(`the log continues with --from ([0-
 func (f *injector) listArchive(history *record) {
 	listed := listing{From: history.RetainedStart, Next: client.Offset{Op: history.FeedEnd.Op}}
 	flags := []string{"--archive", f.getPath("archive"), "--to-op", history.getLastCompleteOffset().String()}
-	var startFlags []string
+	startFlags := []string{"--from", "oldest"}
 	if listed.From != (client.Offset{}) {
 		startFlags = []string{"--from", listed.From.String()}
 	}

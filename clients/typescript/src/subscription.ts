@@ -10,7 +10,7 @@ const RETRY_DELAY_MS = 200;
 
 /** The arguments of subscribe. */
 export interface SubscribeOptions {
-  /** oldest (the default), latest, snapshot, or a ChangeBatch.nextOffset. */
+  /** first (the default, which fails if changes are gone), oldest, latest, snapshot, or a ChangeBatch.nextOffset. */
   from?: string;
   /** Selects the changes of one show, or of 1 to 256 shows. */
   show?: number | readonly number[];
@@ -108,7 +108,7 @@ async function* readLines(transport: HttpTransport, path: string, signal?: Abort
 /** Implements HttpClient.subscribe. */
 export async function* readChanges(
   transport: HttpTransport,
-  { from = 'oldest', follow = true, labels = false, show, operations, partition, consumer, signal }: SubscribeOptions,
+  { from = 'first', follow = true, labels = false, show, operations, partition, consumer, signal }: SubscribeOptions,
 ): AsyncGenerator<ChangeBatch> {
   const query = new URLSearchParams({ follow: String(follow), labels: String(labels) });
   if (show !== undefined) query.set('show', String(show));
@@ -123,7 +123,8 @@ export async function* readChanges(
   for (;;) {
     if (!signal?.aborted) await transport.discoverGateways(); // The stream may take the only permitted connection.
     const addressIndex = transport.addressIndex;
-    query.set('from', nextOffset ?? from);
+    // Without from, a node of 0.6 serves the stream too.
+    if ((nextOffset ?? from) !== 'first') query.set('from', nextOffset ?? from);
     try {
       for await (const lines of readLines(transport, `/v1/changes?${query.toString()}`, signal)) {
         const changes = lines.filter((line): line is Change => line.operation !== undefined);

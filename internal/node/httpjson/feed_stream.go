@@ -91,7 +91,7 @@ func (s *FeedStream[C]) ParseRequest(request *http.Request, furtherParameterName
 	if err := changestream.CheckConsumerName(s.Config.ConsumerName); err != nil && query.Has("consumer") {
 		return nil, NewInputError("%v", err)
 	}
-	from, after := cmp.Or(query.Get("from"), "oldest"), query.Get("after")
+	from, after := cmp.Or(query.Get("from"), "first"), query.Get("after")
 	if query.Has("from") && query.Has("after") {
 		return nil, NewInputError("from and after exclude each other")
 	}

@@ -21,8 +21,11 @@ _FINAL_CODES = ("offset_not_retained", "snapshot_interrupted")
 class FeedOptions:
     """Selects the changes of a subscription."""
 
-    start: str = "oldest"
-    """`oldest`, `latest`, `snapshot`, a `ChangeBatch.next_offset` or a `SeatMap.offset`."""
+    start: str = "first"
+    """`first`, `oldest`, `latest`, `snapshot`, a `ChangeBatch.next_offset` or a `SeatMap.offset`.
+
+    `first` fails if earlier changes than the oldest retained one are gone.
+    """
     follow: bool = True
     """With False, the subscription ends after the changes that were acknowledged before it began."""
     shows: Sequence[int] | None = None
@@ -81,9 +84,10 @@ class Feed:
         yield from policy.follow_restored_cluster(math.inf)
         self._discard_outdated_refusals()
         self._partial_line, self._stream_failure = b"", None
+        start = self._next_offset or options.start
         path = format_path(
             "changes",
-            **{"from": self._next_offset or options.start},
+            **{"from": None if start == "first" else start},  # Without it, a node of 0.6 serves the stream too.
             follow=str(options.follow).lower(),
             labels=str(options.labels).lower(),
             show=_join_values(",", options.shows),

@@ -11,7 +11,10 @@ public final class FeedOptions {
   final String start;
   private final Map<String, Object> parameters;
 
-  /** start is "oldest", "latest", "snapshot", a {@link ChangeBatch#nextOffset} or the offset of a seat map. */
+  /**
+   * start is "first" (which fails if changes are gone), "oldest", "latest", "snapshot", a
+   * {@link ChangeBatch#nextOffset} or the offset of a seat map.
+   */
   public FeedOptions(String start) {
     this(Objects.requireNonNull(start, "start"), Map.of("follow", true));
   }
