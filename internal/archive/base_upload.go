@@ -104,7 +104,7 @@ func (m *Manager) uploadBases(
 	})
 	for _, manifest := range manifests {
 		// Before wire.RulesVersion4 a stored checkpoint can have results that no majority has computed.
-		if manifest.Head.Op > m.progress.GetLimitOp() || !store.Checkpoints.Pin(manifest) {
+		if manifest.Head.Op > m.execution.GetLimitOp() || !store.Checkpoints.Pin(manifest) {
 			continue
 		}
 		base := Base{ArchivedCheckpoint: store.NameCheckpoint(manifest), Store: m.options.Archives[storeIndex]}

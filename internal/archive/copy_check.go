@@ -76,7 +76,7 @@ func (m *Manager) CheckCopies(
 func (m *Manager) waitUntilCompleted(ctx context.Context, op uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, copyCheckLagTimeout)
 	defer cancel()
-	for progress := m.progress.GetProgressChannel(op); progress != nil; progress = m.progress.GetProgressChannel(op) {
+	for progress := m.execution.GetProgressChannel(op); progress != nil; progress = m.execution.GetProgressChannel(op) {
 		select {
 		case <-progress:
 		case <-ctx.Done():

@@ -2,11 +2,13 @@ package archive
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
+	"github.com/palomar-seats/packlog/internal/execution/system"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -54,10 +56,36 @@ func TestCorruptBaseIsReplacedFromTheDataDirectory(t *testing.T) {
 	f.requireWholeLog(base.Head.Op + 1)
 }
 
-// The data directory could compute that state from an earlier checkpoint and the pruned ops of its log.
-func TestKnownBugCorruptBaseIsNotRebuiltFromTheLog(t *testing.T) {
-	f, base := newFixtureWithCorruptBase(t)
+// confirmAndRelease logs stateHash as that of base, and leaves the data directory only the states before and after it.
+func (f *catalogFixture) confirmAndRelease(base *storage.Manifest, stateHash wire.Checksum) {
+	confirmed := &system.Checkpoint{Op: base.Head.Op, StateHash: stateHash}
+	f.CommitPrepare(f.LogSystemOp(system.Op{ConfirmCheckpoint: confirmed}))
 	f.WriteCheckpoint()
-	require.NoError(t, f.Source.Storage.Checkpoints.Release(base))
-	knownbug.ExpectFailure(t, f.findOpsLostByRecycling())
+	require.NoError(f.t, f.Source.Storage.Checkpoints.Release(base))
+}
+
+func TestLostBaseIsRebuiltFromTheLog(t *testing.T) {
+	for _, isDeleted := range []bool{false, true} {
+		f, base := newFixtureWithCorruptBase(t)
+		f.confirmAndRelease(base, base.StateHash)
+		if isDeleted {
+			require.NoError(t, f.GetStore().DeleteObject(f.Source.Storage.NameCheckpoint(base).GetName()))
+		}
+		require.NoError(t, f.findOpsLostByRecycling())
+		f.restartReplica()
+		f.requireWholeLog(base.Head.Op + 1)
+	}
+}
+
+func TestRebuiltBaseNeedsTheConfirmedHash(t *testing.T) {
+	f, base := newFixtureWithCorruptBase(t)
+	f.confirmAndRelease(base, wire.Checksum{1})
+	f.scrubStore()
+	if err := f.manager.refiller.rebuildBase(0); err == nil || !strings.Contains(err.Error(), "state hash") {
+		t.Fatalf("the error is %v, expected one about the state hash", err)
+	}
+	checkpoints, err := storage.ListArchivedCheckpoints(f.GetStore())
+	if require.NoError(t, err); len(checkpoints) != 1 {
+		t.Fatalf("the store has the checkpoints %v, expected only the corrupt one", checkpoints)
+	}
 }

@@ -73,14 +73,16 @@ func (o *Options) ApplyDefaults() {
 	}
 }
 
-// Progress tells a Manager how far its replica has executed the log.
-type Progress struct {
+// Execution is what a Manager needs from the execution of the log on its replica.
+type Execution struct {
 	// GetCompleted returns the last prepare that is executed and committed.
 	GetCompleted func() wire.PrepareHeader
 	// GetLimitOp returns the last op whose results a majority has computed.
 	GetLimitOp func() uint64
 	// GetProgressChannel returns nil if op is completed, and otherwise a channel that the next completion closes.
 	GetProgressChannel func(op uint64) <-chan struct{}
+	// ReplayState computes the state after op from an earlier one. During visit, all its chunks are dirty.
+	ReplayState func(op uint64, visit func(*replay.State) error) error
 }
 
 // Manager knows which ops one replica can replay from its data directory and from the stores of all replicas. It keeps
@@ -88,8 +90,8 @@ type Progress struct {
 //
 // Only Start and StartRefill use goroutines and timers. The simulator calls the methods that they call.
 type Manager struct {
-	options  *Options
-	progress Progress
+	options   *Options
+	execution Execution
 
 	listing atomic.Pointer[replicaListing]
 	// listSlot is a semaphore of capacity 1.
@@ -115,9 +117,9 @@ type Manager struct {
 }
 
 // NewManager keeps options, which must have their defaults. The background work ends with ctx.
-func NewManager(ctx context.Context, options *Options, progress Progress) *Manager {
+func NewManager(ctx context.Context, options *Options, execution Execution) *Manager {
 	m := &Manager{
-		options: options, progress: progress, ctx: ctx, listSlot: make(chan struct{}, 1),
+		options: options, execution: execution, ctx: ctx, listSlot: make(chan struct{}, 1),
 		openStores: map[string]objectstore.Store{},
 	}
 	m.damaged.loadKeys(options)
@@ -183,7 +185,7 @@ func (m *Manager) IsListed() bool {
 	return !m.options.HasArchive() || !listing.time.IsZero() && listing.readErr == nil
 }
 
-func (m *Manager) getCompletedOp() uint64 { return m.progress.GetCompleted().Op }
+func (m *Manager) getCompletedOp() uint64 { return m.execution.GetCompleted().Op }
 
 func (m *Manager) logFailure(action string, err error) {
 	if err != nil {

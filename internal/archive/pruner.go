@@ -92,7 +92,7 @@ func (p *pruner) advancePrunes() (err error) {
 		return nil
 	}
 	latest := store.Checkpoints.GetLatest()
-	if latest == nil || p.options.isBaseDue(latest.Head, p.manager.progress.GetCompleted()) {
+	if latest == nil || p.options.isBaseDue(latest.Head, p.manager.execution.GetCompleted()) {
 		p.options.RequestCheckpoint()
 	}
 	var prunableOp uint64
@@ -157,7 +157,7 @@ func (p *pruner) findExpiredBase(
 			return Base{}, err
 		} else if head.Op == 0 || storage.IsRestoreHeader(&head) { // A restore has its own start marker.
 			continue
-		} else if computeAge(head, p.manager.progress.GetCompleted()) < p.options.ArchiveRetention {
+		} else if computeAge(head, p.manager.execution.GetCompleted()) < p.options.ArchiveRetention {
 			break
 		}
 		expired = *base.Archived

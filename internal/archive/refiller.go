@@ -69,6 +69,10 @@ func (f *refiller) refillStores(connectPeers PeerConnector) (hasFailed bool) {
 			f.manager.logFailure("refilling "+store.String(), err)
 			hasFailed = true
 		}
+		if err := f.rebuildBase(index); err != nil && f.manager.ctx.Err() == nil {
+			f.manager.logFailure("rebuilding the first checkpoint of "+store.String(), err)
+			hasFailed = true
+		}
 		if err := f.removeReplacedObjects(index); err != nil && f.manager.ctx.Err() == nil {
 			f.manager.logFailure("deleting a damaged object of "+store.String(), err)
 			hasFailed = true

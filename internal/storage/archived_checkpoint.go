@@ -86,22 +86,50 @@ func (s *Storage) ArchiveCheckpointAs(
 			return err
 		}
 	}
-	pacer := Pacer{BytesPerSecond: bytesPerSecond}
 	err := archive.CreateObject(object.GetName(), func(writer io.Writer) error {
-		_, err := writer.Write(manifest.Encode())
-		for index := 0; index < len(manifest.Chunks) && err == nil && ctx.Err() == nil; index++ {
-			var stored []byte
-			if stored, err = s.Checkpoints.ReadStoredChunk(manifest, index); err == nil {
-				_, err = writer.Write(stored)
-			}
-			pacer.WaitForTurn(len(stored))
-		}
-		return cmp.Or(err, ctx.Err())
+		return manifest.WriteArchived(ctx, writer, s.Checkpoints.ReadStoredChunk, bytesPerSecond)
 	})
 	if errors.Is(err, fs.ErrExist) {
 		return nil
 	}
 	return err
+}
+
+// StoredChunkReader returns the stored form of manifest.Chunks[index], which is valid until its next call.
+type StoredChunkReader func(manifest *Manifest, index int) ([]byte, error)
+
+// WriteArchived writes the content of an ArchivedCheckpoint at up to bytesPerSecond (0 is unlimited).
+func (m *Manifest) WriteArchived(
+	ctx context.Context, writer io.Writer, readStored StoredChunkReader, bytesPerSecond int64,
+) error {
+	pacer := Pacer{BytesPerSecond: bytesPerSecond}
+	_, err := writer.Write(m.Encode())
+	for index := 0; index < len(m.Chunks) && err == nil && ctx.Err() == nil; index++ {
+		var stored []byte
+		if stored, err = readStored(m, index); err == nil {
+			_, err = writer.Write(stored)
+		}
+		pacer.WaitForTurn(len(stored))
+	}
+	return cmp.Or(err, ctx.Err())
+}
+
+// EncodeState returns the manifest of a state in memory, and the reader of its chunks.
+// chunkIDs has each chunk that may not be all zero. The state must not change while the reader is used.
+func EncodeState(
+	clusterID wire.ClusterID, head wire.PrepareHeader, chunkIDs []uint64, getChunk func(id uint64) []byte,
+) (*Manifest, StoredChunkReader) {
+	var encoder chunkEncoder
+	var chunks []Chunk
+	for _, id := range slices.Sorted(slices.Values(chunkIDs)) {
+		if chunk, stored := encoder.encodeChunk(id, getChunk(id)); len(stored) > 0 {
+			chunks = append(chunks, chunk)
+		}
+	}
+	return newManifest(clusterID, head, chunks, nil), func(_ *Manifest, index int) ([]byte, error) {
+		_, stored := encoder.encodeChunk(chunks[index].ID, getChunk(chunks[index].ID))
+		return stored, nil
+	}
 }
 
 // ReadManifest returns the manifest for Load.

@@ -35,7 +35,7 @@ type CheckpointWriter struct {
 	head   wire.PrepareHeader
 	// changes holds the chunks that differ from the base; a StoredSize of 0 is all zero.
 	changes map[uint64]locatedChunk
-	buffer  []byte
+	chunkEncoder
 	// manifest is the result of FinishChunks.
 	manifest *Manifest
 }
@@ -84,11 +84,13 @@ func (w *CheckpointWriter) WriteChunk(id uint64, data []byte) error {
 	return w.writer.err
 }
 
+type chunkEncoder struct{ buffer []byte }
+
 // encodeChunk returns the stored form of data, which is valid until the next call.
-func (w *CheckpointWriter) encodeChunk(id uint64, data []byte) (chunk Chunk, stored []byte) {
+func (e *chunkEncoder) encodeChunk(id uint64, data []byte) (chunk Chunk, stored []byte) {
 	bound := getEncodingBound(len(data))
-	w.buffer = slices.Grow(w.buffer[:0], bound)[:bound]
-	stored = removeZeroRuns(data, w.buffer)
+	e.buffer = slices.Grow(e.buffer[:0], bound)[:bound]
+	stored = removeZeroRuns(data, e.buffer)
 	return Chunk{ID: id, Size: uint32(len(data)), StoredSize: uint32(len(stored)),
 		Checksum: wire.ComputeChecksum(stored)}, stored
 }

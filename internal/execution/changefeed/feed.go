@@ -114,8 +114,9 @@ func Open(options Options) (*Feed, error) {
 	f.recorder = newRecorder(&f.options, files.getNextOp())
 	f.isRecording = wasRecording
 	f.ctx, f.cancel = context.WithCancel(context.Background())
-	f.Archive = archive.NewManager(f.ctx, &f.options.Options, archive.Progress{
+	f.Archive = archive.NewManager(f.ctx, &f.options.Options, archive.Execution{
 		GetCompleted: f.getCompleted, GetLimitOp: f.getLimitOp, GetProgressChannel: f.getProgressChannel,
+		ReplayState: f.replayState,
 	})
 	f.bases = &baseRetention{
 		storage: options.Source.Storage, budget: budget, archive: f.Archive, HasArchive: options.HasArchive(),

@@ -20,6 +20,8 @@ const (
 	// maxReplayCount applies to each credential. It is small because each replay holds a copy of the state.
 	maxReplayCount      = 2
 	maxTotalReplayCount = maxReplayCount + 1
+	// archiveSlotName is not a valid name of a credential.
+	archiveSlotName = "(archive)"
 	// logReadSize bounds the time for which one read can delay a write of the log.
 	logReadSize = 512 << 10
 	// reservedMemoryBytes is the memory that replays leave to the replica.
@@ -38,6 +40,8 @@ type replayer struct {
 	feed           *Feed
 	credentialName string
 	state          *replay.State
+	// isForCheckpoint makes the state complete, with its cached replies, and all its chunks dirty.
+	isForCheckpoint bool
 	// oldestLogOp is the first op of the log at the selection of the base.
 	oldestLogOp uint64
 	// unapplied holds prepares that follow state.Head.
@@ -49,10 +53,37 @@ type replayer struct {
 
 // startReplay loads the latest usable state before op. The caller must close the result.
 func (f *Feed) startReplay(op uint64, credentialName string) (*replayer, error) {
-	if err := f.replaySlots.TryAcquire(credentialName); err != nil {
-		return nil, fmt.Errorf("%w of replays: %w", ErrBusy, err)
+	r := &replayer{feed: f, credentialName: credentialName}
+	if err := r.start(op); err != nil {
+		return nil, err
 	}
-	r := &replayer{feed: f, credentialName: credentialName, oldestLogOp: f.options.Source.Storage.Log.GetOldestOp()}
+	return r, nil
+}
+
+// replayState is archive.Execution.ReplayState.
+func (f *Feed) replayState(op uint64, visit func(*replay.State) error) error {
+	r := &replayer{feed: f, credentialName: archiveSlotName, isForCheckpoint: true}
+	if err := r.start(op); err != nil {
+		return err
+	}
+	defer r.close()
+	for r.state.Head.Op < op {
+		isApplied, err := r.applyNext(false)
+		if err = cmp.Or(err, f.ctx.Err()); err != nil {
+			return err
+		} else if !isApplied {
+			return fmt.Errorf("op %d is not committed on this replica's disk yet", r.state.Head.Op+1)
+		}
+	}
+	return visit(r.state)
+}
+
+func (r *replayer) start(op uint64) error {
+	f := r.feed
+	if err := f.replaySlots.TryAcquire(r.credentialName); err != nil {
+		return fmt.Errorf("%w of replays: %w", ErrBusy, err)
+	}
+	r.oldestLogOp = f.options.Source.Storage.Log.GetOldestOp()
 	err := r.loadLatestBase(f.Archive.GetLocalCoverage(), op)
 	if err != nil && !errors.Is(err, ErrBusy) && f.options.HasArchive() {
 		if archiveErr := r.loadLatestArchivedBase(op); archiveErr == nil || !archive.IsReadFailure(err) {
@@ -60,10 +91,9 @@ func (f *Feed) startReplay(op uint64, credentialName string) (*replayer, error) 
 		}
 	}
 	if err != nil {
-		f.replaySlots.Release(credentialName)
-		return nil, err
+		f.replaySlots.Release(r.credentialName)
 	}
-	return r, nil
+	return err
 }
 
 func (r *replayer) close() {
@@ -101,7 +131,9 @@ func (r *replayer) loadLatestBase(stored archive.Coverage, op uint64) error {
 		if err != nil {
 			return fmt.Errorf("%w: a replay needs a second copy of the state: %w", ErrBusy, err)
 		}
-		state.Executor.OmitCachedReplies()
+		if !r.isForCheckpoint {
+			state.Executor.OmitCachedReplies()
+		}
 		r.state = state
 		err = r.loadBase(base)
 		if err == nil {
@@ -169,7 +201,11 @@ func (r *replayer) loadChunk(id uint64, data []byte) error {
 	if err := r.countInput(len(data)); err != nil {
 		return err
 	}
-	return r.state.Store.LoadChunk(id, data)
+	err := r.state.Store.LoadChunk(id, data)
+	if err == nil && r.isForCheckpoint {
+		r.state.Store.MarkChunkDirty(id)
+	}
+	return err
 }
 
 // countInput checks the memory after every memoryCheckBytes. The size of a state is only an estimate before

@@ -93,18 +93,22 @@ func (f *Fixture) ApplyPrepare(prepare *wire.Prepare) {
 
 // CommitPrepares logs, executes and commits count random prepares.
 func (f *Fixture) CommitPrepares(count int) {
-	var encoder changestream.Encoder
 	for range count {
-		prepare := f.LogPrepare()
-		require.NoError(f.t, f.Reference.Apply(prepare))
-		f.LastChanges = f.Reference.Executor.SwapChanges(f.LastChanges)
-		encoder.Begin(changestream.Header{
-			ClusterID: f.Source.ClusterID, Op: prepare.Op, Timestamp: prepare.GetCalendarTime(),
-		})
-		blocks := encoder.Finish(encoder.AppendRecords(nil, f.LastChanges.Records, f.LastChanges.Results))
-		f.Expected = append(f.Expected, blocks)
-		f.ApplyPrepare(prepare)
+		f.CommitPrepare(f.LogPrepare())
 	}
+}
+
+// CommitPrepare executes and commits the last logged prepare.
+func (f *Fixture) CommitPrepare(prepare *wire.Prepare) {
+	var encoder changestream.Encoder
+	require.NoError(f.t, f.Reference.Apply(prepare))
+	f.LastChanges = f.Reference.Executor.SwapChanges(f.LastChanges)
+	encoder.Begin(changestream.Header{
+		ClusterID: f.Source.ClusterID, Op: prepare.Op, Timestamp: prepare.GetCalendarTime(),
+	})
+	blocks := encoder.Finish(encoder.AppendRecords(nil, f.LastChanges.Records, f.LastChanges.Results))
+	f.Expected = append(f.Expected, blocks)
+	f.ApplyPrepare(prepare)
 }
 
 // FlushAndCheckpoint writes a checkpoint as a replica does.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/execution/replay"
+	"github.com/palomar-seats/packlog/internal/execution/system"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -105,18 +106,28 @@ func (r *Replica) LogPrepare() *wire.Prepare {
 		}
 		addRequest(r.generator.GenerateRequest())
 	}
+	return r.logBody(builder.Finish(multibatch.PackID{Gateway: 1, Sequence: uint64(len(r.Prepares)) + 1}, true), 0)
+}
+
+// LogSystemOp is LogPrepare for op.
+func (r *Replica) LogSystemOp(op system.Op) *wire.Prepare {
+	body, err := op.Encode()
+	require.NoError(r.t, err)
+	return r.logBody(body, wire.PrepareSystemOp)
+}
+
+func (r *Replica) logBody(body []byte, flags wire.PrepareFlags) *wire.Prepare {
 	var parent wire.PrepareHeader
 	if len(r.Prepares) > 0 {
 		parent = r.Prepares[len(r.Prepares)-1].PrepareHeader
 	}
 	header := wire.PrepareHeader{Parent: parent.Checksum, Op: parent.Op + 1, Commit: parent.Op,
-		Timestamp: parent.Timestamp + int64(time.Second)}
-	pack := builder.Finish(multibatch.PackID{Gateway: 1, Sequence: header.Op}, true)
-	header.Offset = parent.Offset + uint64(wire.PrepareHeaderSize+len(pack))
+		Timestamp: parent.Timestamp + int64(time.Second), Flags: flags}
+	header.Offset = parent.Offset + uint64(wire.PrepareHeaderSize+len(body))
 	if r.CompleteHeader != nil {
 		r.CompleteHeader(&header)
 	}
-	prepare := wire.NewPrepare(header, [][]byte{pack})
+	prepare := wire.NewPrepare(header, [][]byte{body})
 	require.NoError(r.t, r.Source.Storage.Log.Append([]*wire.Prepare{prepare}))
 	r.Prepares = append(r.Prepares, prepare)
 	return prepare
