@@ -125,7 +125,7 @@ func NewManager(ctx context.Context, options *Options, execution Execution) *Man
 	m.damaged.loadKeys(options)
 	m.pruner = pruner{
 		manager: m, options: options, prunes: make([]storePrune, len(options.Archives)),
-		baseHeads: map[Base]wire.PrepareHeader{},
+		erasures: make([]storeErasure, len(options.Archives)), baseHeads: map[Base]wire.PrepareHeader{},
 	}
 	m.refiller = refiller{manager: m, options: options}
 	m.editor = catalogEditor{manager: m, options: options}

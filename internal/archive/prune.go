@@ -92,6 +92,18 @@ func DeleteObjects(objects []Object) error {
 	return nil
 }
 
+// NewErasure selects the versions of what a prune up to marker has deleted, and of the parts of earlier merges.
+func NewErasure(marker storage.StartMarker) *objectstore.Erasure {
+	return &objectstore.Erasure{
+		Prefix: marker.HistoryID.String(), EndName: marker.GetName(),
+		IsSelected: func(name string) bool {
+			file, isFile := storage.ParseArchiveName(name)
+			checkpoint, isCheckpoint := storage.ParseArchivedCheckpointName(name)
+			return isFile && file.LastOp < marker.Op || isCheckpoint && checkpoint.Op < marker.Op
+		},
+	}
+}
+
 // findLaterPrune lists the stores of the files with op again. It returns an error if a prune has deleted op there.
 func findLaterPrune(files []File, op uint64) error {
 	for _, file := range files {

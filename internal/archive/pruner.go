@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -33,6 +34,8 @@ type pruner struct {
 	options *Options
 	// prunes has an element for each of Options.Archives.
 	prunes []storePrune
+	// erasures has an element for each of Options.Archives.
+	erasures []storeErasure
 	// baseHeads caches the heads of archived checkpoints. That of a corrupt one is zero.
 	baseHeads map[Base]wire.PrepareHeader
 	// pinnedListing is the last one for which each store has had its pins.
@@ -100,7 +103,9 @@ func (p *pruner) advancePrunes() (err error) {
 		prune := &p.prunes[index]
 		if recorded, _ := committed.FindStore(target.Location); recorded.ID.IsZero() || !target.IsUploader {
 			*prune = storePrune{}
-		} else if pruneErr := p.advancePrune(index, target, committed); pruneErr != nil {
+			continue
+		}
+		if pruneErr := cmp.Or(p.advancePrune(index, target, committed), p.advanceErasure(index)); pruneErr != nil {
 			err = errors.Join(err, fmt.Errorf("prune %s: %w", target.URL, pruneErr))
 		}
 		prunableOp = max(prunableOp, prune.base.Op)

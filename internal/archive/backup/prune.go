@@ -31,6 +31,8 @@ type PrunePlan struct {
 	ignoredPinID wire.ClusterID
 	// presentID is the history of the running cluster, or zero for a prune without it.
 	presentID wire.HistoryID
+	// startOp is that of the marker which DeleteFiles has recorded, or 0.
+	startOp uint64
 }
 
 // replicaDirectoryPattern matches the subdirectories that replicas write. Any other may be a snapshot or a copy.
@@ -100,7 +102,21 @@ func (p *PrunePlan) DeleteFiles() error {
 	if err != nil {
 		return err
 	}
+	p.startOp = startOp
 	return archive.DeleteObjects(slices.Concat(p.Files, markers))
+}
+
+// EraseVersions follows DeleteFiles. It removes what a versioned bucket keeps from this and earlier prunes.
+func (p *PrunePlan) EraseVersions(ctx context.Context) (err error) {
+	marker := storage.StartMarker{HistoryID: p.history.ID, Op: max(p.startOp, p.history.StartOp)}
+	for _, store := range p.history.Stores {
+		var storeErr error
+		for erasure := archive.NewErasure(marker); marker.Op > 0 && !erasure.IsDone && storeErr == nil; {
+			storeErr = cmp.Or(objectstore.EraseVersions(store, erasure), ctx.Err())
+		}
+		err = errors.Join(err, storeErr)
+	}
+	return err
 }
 
 // findLatestFork returns latest if no listed history is its successor.

@@ -22,7 +22,10 @@ which then reports missing ops until you run 'packlog archive set-first-op'.
 
 An earlier backup can then be restored only with --no-archive, and the change feed
 starts at the checkpoint of BACKUP, which the command copies to the archive.
-Check the consumers in 'packlog status' first.`,
+Check the consumers in 'packlog status' first.
+
+In a versioned bucket it also erases the deleted files' versions, and fails if
+the bucket keeps one.`,
 		Example: "  packlog prune-archive /mnt/backups/2027-01-06.packlog /mnt/archive --dry-run",
 		Args:    cobra.ExactArgs(2),
 	}
@@ -52,7 +55,13 @@ Check the consumers in 'packlog status' first.`,
 			return err
 		}
 		_, err = fmt.Fprintln(command.OutOrStdout(), summary, len(plan.Files))
-		return err
+		if err != nil || *isDryRun {
+			return err
+		}
+		if err := plan.EraseVersions(command.Context()); err != nil {
+			return fmt.Errorf("%w\nthe prune is otherwise complete; repeat the command to erase those versions", err)
+		}
+		return nil
 	}
 	return command
 }

@@ -133,17 +133,22 @@ func (b *Bucket) checkObjectEnd(name string, objectSize, endOffset int64) error 
 	return nil
 }
 
-// DeleteObject implements Store. Status 403 gives fs.ErrPermission, as a write-once directory does.
+// DeleteObject implements Store. Status 403 gives fs.ErrPermission, as a write-once directory does. It erases
+// the versions of the object if the bucket permits that.
 func (b *Bucket) DeleteObject(name string) error {
-	isConfirmed, isForbidden := false, false
+	isConfirmed, isForbidden, isVersioned := false, false, false
 	err := b.sendRequest(name, 0, func(ctx context.Context, client *s3.Client) error {
 		output, err := client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &b.location.Bucket, Key: b.getKey(name)})
 		if isForbidden = getStatusCode(err) == http.StatusForbidden; err == nil {
 			response, isHTTP := awsmiddleware.GetRawResponse(output.ResultMetadata).(*smithyhttp.Response)
 			isConfirmed = isHTTP && response.StatusCode == http.StatusNoContent
+			isVersioned = aws.ToBool(output.DeleteMarker)
 		}
 		return err
 	})
+	if isVersioned {
+		_ = b.eraseObjectVersions(name) // The EraseVersions of a prune repeats that, and reports a failure.
+	}
 	if isConfirmed || errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if isForbidden {

@@ -38,6 +38,8 @@ func TestS3Store(t *testing.T) {
 			check(t, server, objectstore.Open(server.GetURL(name)))
 		})
 	}
+	server.SetFault(nil)
+	t.Run("versions", func(t *testing.T) { checkVersions(t, server) }) // Versioning cannot be disabled again.
 }
 
 func newContentWriter(content []byte) func(io.Writer) error {

@@ -24,6 +24,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
@@ -115,12 +116,7 @@ func startProcess(t *testing.T, logPath string) string {
 func (s *Server) createBucket(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	client := s3.New(s3.Options{
-		Region: "us-east-1", BaseEndpoint: &s.proxy.URL, UsePathStyle: true, Retryer: aws.NopRetryer{},
-		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) {
-			return aws.Credentials{AccessKeyID: accessKey, SecretAccessKey: SecretKey}, nil
-		}),
-	})
+	client := s.newClient()
 	for ; ; time.Sleep(100 * time.Millisecond) {
 		_, createErr := client.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: aws.String(bucketName)})
 		_, err := client.PutObject(ctx, &s3.PutObjectInput{
@@ -133,6 +129,39 @@ func (s *Server) createBucket(ctx context.Context) error {
 			return errors.Join(createErr, err)
 		}
 	}
+}
+
+func (s *Server) newClient() *s3.Client {
+	return s3.New(s3.Options{
+		Region: "us-east-1", BaseEndpoint: &s.proxy.URL, UsePathStyle: true, Retryer: aws.NopRetryer{},
+		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) {
+			return aws.Credentials{AccessKeyID: accessKey, SecretAccessKey: SecretKey}, nil
+		}),
+	})
+}
+
+// EnableVersioning makes the bucket keep the content of deleted objects.
+func (s *Server) EnableVersioning(t *testing.T) {
+	_, err := s.newClient().PutBucketVersioning(t.Context(), &s3.PutBucketVersioningInput{
+		Bucket:                  aws.String(bucketName),
+		VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
+	})
+	require.NoError(t, err)
+}
+
+// ListNoncurrentKeys returns the key of each noncurrent version with prefix.
+func (s *Server) ListNoncurrentKeys(t *testing.T, prefix string) (keys []string) {
+	input := &s3.ListObjectVersionsInput{Bucket: aws.String(bucketName), Prefix: &prefix}
+	for pages := s3.NewListObjectVersionsPaginator(s.newClient(), input); pages.HasMorePages(); {
+		page, err := pages.NextPage(t.Context())
+		require.NoError(t, err)
+		for _, version := range page.Versions {
+			if !aws.ToBool(version.IsLatest) {
+				keys = append(keys, aws.ToString(version.Key))
+			}
+		}
+	}
+	return keys
 }
 
 // GetURL returns the URL of a store or an object in the bucket.
@@ -180,4 +209,13 @@ func ServeOtherBucket(response http.ResponseWriter, request *http.Request, backe
 func BlockRequest(_ http.ResponseWriter, request *http.Request, _ http.Handler) {
 	_, _ = io.Copy(io.Discard, request.Body)
 	<-request.Context().Done()
+}
+
+// RefuseVersionDeletions is the Fault of a bucket with Object Lock.
+func RefuseVersionDeletions(response http.ResponseWriter, request *http.Request, backend http.Handler) {
+	if request.Method == http.MethodDelete && request.URL.Query().Has("versionId") {
+		NewErrorFault(http.StatusForbidden, "AccessDenied")(response, request, backend)
+	} else {
+		backend.ServeHTTP(response, request)
+	}
 }
