@@ -53,7 +53,7 @@ func TestFeedNamesWhoDidWhatAlsoAfterARestore(t *testing.T) {
 	require.NoError(t, err)
 
 	hold, confirmation := "hold sales public A", "confirm sales public A "+payment.String()
-	for _, lines := range []string{d.runCommand(0, "tail"), d.callHTTP(200, "consumer", "GET /v1/changes", "")} {
+	for _, lines := range []string{d.runCommand(0, "tail", fromOldestFlag), d.callHTTP(200, "consumer", "GET /v1/changes", "")} {
 		requireAttributions(t, lines, "create_show admin", "create_section admin", "set_seat_class admin A",
 			hold, hold, confirmation, confirmation, "refund admin public A")
 	}
@@ -72,5 +72,5 @@ func TestFeedNamesWhoDidWhatAlsoAfterARestore(t *testing.T) {
 	refund := reservation.NewRefundReservation(order).WithOperationID(payment)
 	_, err = restored.connectClient("admin").Apply(ctx, refund)
 	require.NoError(t, err)
-	requireAttributions(t, restored.runCommand(0, "tail"), "refund admin public A "+payment.String())
+	requireAttributions(t, restored.runCommand(0, "tail", fromOldestFlag), "refund admin public A "+payment.String())
 }

@@ -19,6 +19,9 @@ const exitCodeCorrupt = 2
 // expectAnyOpFlag is for tests that check the restored data themselves.
 const expectAnyOpFlag = "--expect-through=1"
 
+// fromOldestFlag is for tests whose first changes may be gone.
+const fromOldestFlag = "--from=oldest"
+
 func addExpectedEnd(restoreArguments []string) []string {
 	for _, name := range []string{"--to-op", "--to-time", "--expect-through"} {
 		if slices.Contains(restoreArguments, name) {

@@ -39,7 +39,7 @@ func TestOtherArchiveVolumeIsAnErrorUntilItsLossIsAccepted(t *testing.T) {
 		d.startNode(id)
 	}
 	d.waitForStatusText(2, "packlog archive remove")
-	requireText(t, d.runCommand(1, "tail", "--timeout", "1s"), "mount its volume")
+	requireText(t, d.runCommand(1, "tail", fromOldestFlag, "--timeout", "1s"), "mount its volume")
 	waitUntil(t, func() error {
 		output, exitCode := runPacklog(t, d.directory, "archive", "status")
 		const expected = "unknown: replica-0 cannot list its archive"
@@ -55,7 +55,7 @@ func TestOtherArchiveVolumeIsAnErrorUntilItsLossIsAccepted(t *testing.T) {
 	d.giveUpEarlierEvents()
 	d.waitUntilHealthy()
 	d.waitForArchiveErrorMetric("0")
-	requireSameOutput(t, d.runCommand(0, "tail"), laterLine)
+	requireSameOutput(t, d.runCommand(0, "tail", fromOldestFlag), laterLine)
 }
 
 func TestFirstOpPassesARecordThatIsCorruptOnEveryReplica(t *testing.T) {
@@ -70,13 +70,13 @@ func TestFirstOpPassesARecordThatIsCorruptOnEveryReplica(t *testing.T) {
 		d.startNode(id)
 	}
 	d.waitForPrimary()
-	d.runCommand(1, "tail", "--timeout", "2s")
+	d.runCommand(1, "tail", fromOldestFlag, "--timeout", "2s")
 	d.waitForStatusText(2, missingOpsText)
 	requireText(t, d.runCommand(1, "archive", "set-first-op", firstOp), "--yes")
 	requireText(t, d.runCommand(1, "archive", "set-first-op", "1000000000", "--yes"), "rejected")
 	d.runCommand(0, "archive", "set-first-op", firstOp, "--yes")
 	d.appendTextEvent("later")
-	requireText(t, d.runCommand(0, "tail"), "later")
+	requireText(t, d.runCommand(0, "tail", fromOldestFlag), "later")
 	requireText(t, d.runCommand(2, "tail", "--from", corruptOffset), "given up")
 	for range 2 {
 		d.waitUntilHealthy()
@@ -128,7 +128,7 @@ func TestUpgradeAsksNothingAboutWhatTheReleaseHasRecorded(t *testing.T) {
 		})
 		d.restartWithEmptyDisk(id)
 		d.waitUntilHealthy()
-		requireSameOutput(t, d.runCommand(0, "tail"), expectedLine)
+		requireSameOutput(t, d.runCommand(0, "tail", fromOldestFlag), expectedLine)
 	}
 	requireText(t, d.runCommand(0, "archive", "status"), first)
 }

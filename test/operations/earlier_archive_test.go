@@ -57,7 +57,7 @@ func TestRestoredEventLogReportsAMissingEarlierArchive(t *testing.T) {
 func TestRestoreNeedsTheEventsOfAnEarlierArchive(t *testing.T) {
 	t.Parallel()
 	d, first, second := deployMovedEventLog(t)
-	backupPath, expectedLines := filepath.Join(t.TempDir(), "events.packlog"), d.runCommand(0, "tail")
+	backupPath, expectedLines := filepath.Join(t.TempDir(), "events.packlog"), d.runCommand(0, "tail", fromOldestFlag)
 	d.runCommand(0, "backup", backupPath)
 	d.terminateEveryNode()
 	deleteFirstHistory(t, second)
@@ -66,7 +66,7 @@ func TestRestoreNeedsTheEventsOfAnEarlierArchive(t *testing.T) {
 	requireText(t, d.runCommand(exitCodeCorrupt, "verify", expectAnyOpFlag, backupPath, second), first)
 
 	require.NoError(t, os.Rename(first, first+"-unmounted"))
-	requireSameOutput(t, restored.runCommand(0, "tail"), expectedLines)
+	requireSameOutput(t, restored.runCommand(0, "tail", fromOldestFlag), expectedLines)
 	restored.terminateEveryNode()
 	d.runCommand(0, "verify", expectAnyOpFlag, backupPath, second, first+"-unmounted")
 	refused := initializeCluster(t, 3, 0, eventLogFlag, "archive_directory="+second)
@@ -74,7 +74,7 @@ func TestRestoreNeedsTheEventsOfAnEarlierArchive(t *testing.T) {
 	requireText(t, output, first)
 	requireText(t, output, "--allow-missing-events")
 	restored = startRestoredEventLog(t, second, backupPath, "--allow-missing-events")
-	restored.runCommand(0, "tail")
+	restored.runCommand(0, "tail", fromOldestFlag)
 }
 
 func TestRestoreAcceptsTheArchiveOfAnEarlierHistoryButNoUnrelatedOne(t *testing.T) {

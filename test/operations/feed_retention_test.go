@@ -138,7 +138,7 @@ func TestStoppedConsumerIsReportedBeforeAndAfterItsOffsetIsLost(t *testing.T) {
 
 	requireText(t, d.runCommand(0, "tail", "--forget", "billing"), "no longer track")
 	requireText(t, d.runCommand(1, "tail", "--forget", "billing"), "no replica tracks")
-	requireText(t, d.runCommand(1, "tail", "--consumer", "a/b"), "consumer name")
+	requireText(t, d.runCommand(1, "tail", fromOldestFlag, "--consumer", "a/b"), "consumer name")
 	if consumer := d.findConsumer("billing"); consumer.Name != "" {
 		t.Fatalf("the status still has %+v", consumer)
 	}

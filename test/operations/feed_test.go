@@ -107,7 +107,7 @@ func TestChangeFeedContinuesAcrossFailuresOfEveryReplica(t *testing.T) {
 				status.OldestOp, replica.OldestOp)
 		}
 		subscription := d.subscribe(client.SubscribeConfig{AdminAddresses: []string{node.AdminAddress},
-			StopsAtEnd: true, AllowsStaleEnd: true})
+			Start: client.StartOldest, StopsAtEnd: true, AllowsStaleEnd: true})
 		var holds []client.Change
 		for batch, err := subscription.Receive(t.Context()); !errors.Is(err, io.EOF); batch,
 			err = subscription.Receive(t.Context()) {

@@ -59,14 +59,14 @@ func TestReadFromOldestFailsUntilALostEarlierArchiveIsGivenUp(t *testing.T) {
 	}
 	laterLine := d.runCommand(0, "tail", "--from", laterOffset)
 	d.waitForStatusText(2, "packlog archive remove")
-	d.runCommand(1, "tail", "--timeout", "2s")
+	d.runCommand(1, "tail", fromOldestFlag, "--timeout", "2s")
 	d.removeArchiveWithItsOps(first)
 	d.giveUpEarlierEvents()
 	for _, id := range d.cluster.GetNodeIDs() {
 		d.restartWithEmptyDisk(id)
 	}
 	d.waitUntilHealthy()
-	requireSameOutput(t, d.runCommand(0, "tail"), laterLine)
+	requireSameOutput(t, d.runCommand(0, "tail", fromOldestFlag), laterLine)
 }
 
 // upgradeWithoutFirstEvent returns an upgraded event log. Its event "earlier" was moved to another directory while
@@ -94,8 +94,8 @@ func TestUpgradedEventLogAsksOnceAboutItsMissingFirstEvents(t *testing.T) {
 	d, laterLine := upgradeWithoutFirstEvent(t)
 	d.giveUpEarlierEvents()
 	d.waitUntilHealthy()
-	requireSameOutput(t, d.runCommand(0, "tail"), laterLine)
+	requireSameOutput(t, d.runCommand(0, "tail", fromOldestFlag), laterLine)
 	d.terminateEveryNode()
 	d.startWithArchiveDirectory(d.cluster.ArchiveDirectory)
-	requireSameOutput(t, d.runCommand(0, "tail"), laterLine)
+	requireSameOutput(t, d.runCommand(0, "tail", fromOldestFlag), laterLine)
 }

@@ -32,7 +32,7 @@ func addStoreBesideSilentReplica(t *testing.T, retention string) (d *deployment,
 	d.waitUntilHealthy()
 	cycler := d.newSeatCycler()
 	cycler.cycleUntil(func() bool { return cycler.changeCount > 0 })
-	firstOffset = requireSubmatch(t, d.runCommand(0, "tail"), `"offset":"([^"]+)"`)
+	firstOffset = requireSubmatch(t, d.runCommand(0, "tail", fromOldestFlag), `"offset":"([^"]+)"`)
 	cycler.cycleUntil(func() bool {
 		recycledCount := 0
 		for _, node := range d.getStatus().Replicas {

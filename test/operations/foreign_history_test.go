@@ -73,7 +73,7 @@ func TestRehearsalDeletesNothingOfTheOriginal(t *testing.T) {
 	requireSameOutput(t, original.runCommand(0, "tail", "--archive", store, "--from", offset,
 		"--to-op", strings.Split(offset, "-")[1]), expectedLine)
 	requireText(t, original.runCommand(1, "tail", "--archive", store, expectAnyOpFlag), "--from with an offset")
-	rehearsal.runCommand(0, "tail", "--archive", store, expectAnyOpFlag)
+	rehearsal.runCommand(0, "tail", fromOldestFlag, "--archive", store, expectAnyOpFlag)
 	requireText(t, rehearsal.runCommand(1, "prune-archive", backupPath, store), "--earlier-history")
 }
 
@@ -128,7 +128,7 @@ func (d *deployment) startReplicas() {
 func TestRestoredClusterReportsTheEventsThatTheOriginalPrunesWithoutAPin(t *testing.T) {
 	t.Parallel()
 	original, rehearsal := startRehearsal(t)
-	requireText(t, rehearsal.runCommand(0, "tail"), "common")
+	requireText(t, rehearsal.runCommand(0, "tail", fromOldestFlag), "common")
 	laterLine := rehearsal.runCommand(0, "tail", "--from", rehearsal.appendTextEvent("later"))
 	rehearsal.terminateEveryNode()
 	require.NoError(t, os.Remove(findPins(t, original.archiveDirectory)[0]))
@@ -139,12 +139,12 @@ func TestRestoredClusterReportsTheEventsThatTheOriginalPrunesWithoutAPin(t *test
 	rehearsal.waitForPrimary()
 	rehearsal.compareStateHashes() // Each replica lists the store after a checkpoint.
 	rehearsal.waitForStatusText(2, missingOpsText)
-	output, exitCode := runPacklog(t, rehearsal.directory, "tail", "--timeout", "1s")
+	output, exitCode := runPacklog(t, rehearsal.directory, "tail", fromOldestFlag, "--timeout", "1s")
 	if exitCode == 0 && !strings.Contains(output, "common") {
 		t.Fatalf("tail omits the pruned event without an error:\n%s", output)
 	}
 	rehearsal.giveUpEarlierEvents()
-	requireSameOutput(t, rehearsal.runCommand(0, "tail"), laterLine)
+	requireSameOutput(t, rehearsal.runCommand(0, "tail", fromOldestFlag), laterLine)
 }
 
 func TestImportTakesOnlyTheHistoriesThatTheClusterContinues(t *testing.T) {

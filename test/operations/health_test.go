@@ -139,7 +139,7 @@ func TestStatusReportsAFailingArchive(t *testing.T) {
 func TestStatusReportsAStoppedConsumer(t *testing.T) {
 	t.Parallel()
 	d := deployCluster(t, 3, 0, "retention_bytes=1MiB")
-	d.runCommand(0, "tail", "--consumer", "billing")
+	d.runCommand(0, "tail", fromOldestFlag, "--consumer", "billing")
 	d.waitForStatusText(0, "\nbilling ")
 	d.logExpensiveRequests()
 	d.waitForStatusText(exitCodeDegraded, "consumer billing")

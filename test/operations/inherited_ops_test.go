@@ -20,7 +20,7 @@ func (d sinkDeployment) forkBesideSink(runOutage func(sink *exec.Cmd), sinkFlags
 	sink := d.startSink(sinkFlags...)
 	d.waitForMoreChanges()
 	ids := d.crashOnlyBackup(load)
-	served := d.runCommand(0, "tail", "--allow-stale")
+	served := d.runCommand(0, "tail", fromOldestFlag, "--allow-stale")
 	offset = requireSubmatch(d.t, served[strings.LastIndex(served, `{"offset":`):], `"offset":"([^"]+)"`)
 	d.waitForCondition(fmt.Sprintf("SELECT (count(*) >= %d)::text FROM packlog.changes", strings.Count(served, "\n")))
 	d.loseMachine(ids[0])
@@ -131,7 +131,7 @@ func TestKnownBugSinkListsInheritedChangesAsLostOnceTheyAreRecycled(t *testing.T
 				d.startAndWaitUntilVerified(d.getReplicaIDs()[index])
 			}
 		}
-		inherited := requireSubmatch(t, d.runCommand(0, "tail"), `"(\w+`+offset[strings.Index(offset, "-"):]+`)"`)
+		inherited := requireSubmatch(t, d.runCommand(0, "tail", fromOldestFlag), `"(\w+`+offset[strings.Index(offset, "-"):]+`)"`)
 		from, err := client.ParseOffset(inherited)
 		require.NoError(t, err)
 		config := client.SubscribeConfig{From: from}

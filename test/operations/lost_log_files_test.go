@@ -69,7 +69,7 @@ func TestEventsOfLostLogFilesStayGivenUpAfterARestart(t *testing.T) {
 		d.startAndWaitUntilVerified(id)
 	}
 	d.appendTextEvent("newest")
-	requireText(t, d.runCommand(0, "tail"), "newest")
+	requireText(t, d.runCommand(0, "tail", fromOldestFlag), "newest")
 }
 
 func (d *deployment) waitForWholeLogs() {

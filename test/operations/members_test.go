@@ -66,7 +66,7 @@ func TestLearnerServesReadsAndNeverVotes(t *testing.T) {
 	load.waitForProgress()
 	require.NoError(t, d.machines[learner].process.Process.Signal(syscall.SIGCONT))
 	load.stopAndVerify()
-	expected := d.runCommand(0, "tail")
+	expected := d.runCommand(0, "tail", fromOldestFlag)
 	backupPath := filepath.Join(t.TempDir(), "sale.packlog")
 	d.runCommand(0, "backup", backupPath, "--index", "3")
 	d.runCommand(0, "verify", backupPath)
@@ -75,7 +75,7 @@ func TestLearnerServesReadsAndNeverVotes(t *testing.T) {
 	d.waitForStatusText(3, "No majority: 2 of 3 replicas must vote")
 	requireText(t, d.runCommand(1, "member", "remove", "3", "--timeout", "1s"), "no primary has a majority")
 	d.killNode(config.NewReplicaID(2))
-	requireSameOutput(t, d.runCommand(0, "tail", "--allow-stale"), expected)
+	requireSameOutput(t, d.runCommand(0, "tail", fromOldestFlag, "--allow-stale"), expected)
 }
 
 func TestRemovedReplicaExitsAndItsCertificateIsRefused(t *testing.T) {

@@ -71,7 +71,7 @@ func TestSinkCopiesEveryChangeAfterARestore(t *testing.T) {
 func TestSinkStoresTheLatestSnapshotOnceARestoreIsRecycled(t *testing.T) {
 	t.Parallel()
 	d := restoreBehindSink(t, "retention_bytes=2MiB")
-	from, err := client.ParseOffset(requireSubmatch(t, d.runCommand(0, "tail"), `"offset":"([^"]+)"`))
+	from, err := client.ParseOffset(requireSubmatch(t, d.runCommand(0, "tail", fromOldestFlag), `"offset":"([^"]+)"`))
 	require.NoError(t, err)
 	d.newSeatCyclerInShow(4).cycleUntil(func() bool {
 		subscription := d.subscribe(client.SubscribeConfig{From: from})

@@ -124,6 +124,6 @@ func TestMovedArchiveIsRetiredByAPruneOfTheNewStore(t *testing.T) {
 	d.runCommand(0, "prune-archive", backupPath, second)
 	require.NoError(t, os.RemoveAll(first))
 	expected := d.runCommand(0, "tail", "--from", d.appendTextEvent("kept"))
-	requireSameOutput(t, d.runCommand(0, "tail"), expected)
+	requireSameOutput(t, d.runCommand(0, "tail", fromOldestFlag), expected)
 	d.waitUntilHealthy()
 }

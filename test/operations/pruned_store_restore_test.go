@@ -34,5 +34,5 @@ func TestEventLogIsRestoredFromItsStoreToAnOpBeforeAPrune(t *testing.T) {
 	d.waitForReplicaStatuses(func(status *replica.Status) bool { return status.State == "normal" })
 	d.runCommand(0, strings.Fields(command)...)
 	d.waitUntilHealthy()
-	requireText(t, d.runCommand(0, "tail"), "kept")
+	requireText(t, d.runCommand(0, "tail", fromOldestFlag), "kept")
 }

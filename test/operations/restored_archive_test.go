@@ -48,7 +48,7 @@ func TestRestoreOfAnEventLogNeedsAnArchiveDirectory(t *testing.T) {
 		"has no archive_directory")
 	d = startRestoredEventLog(t, "", backupPath, "--archive", archive, "--allow-missing-events")
 	laterLine := d.runCommand(0, "tail", "--from", d.appendTextEvent("later"))
-	requireSameOutput(t, d.runCommand(0, "tail"), laterLine)
+	requireSameOutput(t, d.runCommand(0, "tail", fromOldestFlag), laterLine)
 }
 
 func TestReplicasRestoredWithAndWithoutAGapFormNoCluster(t *testing.T) {

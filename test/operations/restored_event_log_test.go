@@ -31,7 +31,7 @@ func TestEventLogKeepsItsEventsAndOffsetsAcrossTwoRestores(t *testing.T) {
 	first := deployCluster(t, 3, 0, eventLogFlag, "archive_directory="+archive)
 	first.runCommand(0, "backup", backupPath)
 	firstOffset, keptOffset := first.appendTextEvent("first"), first.appendTextEvent("kept")
-	firstLines, discardedOffset := first.runCommand(0, "tail"), first.appendTextEvent("mistake")
+	firstLines, discardedOffset := first.runCommand(0, "tail", fromOldestFlag), first.appendTextEvent("mistake")
 	first.terminateEveryNode()
 	second := startRestoredEventLog(t, archive, backupPath, "--to-op", keptOffset)
 	laterLines := second.runCommand(0, "tail", "--from", second.appendTextEvent("second"))
@@ -40,7 +40,7 @@ func TestEventLogKeepsItsEventsAndOffsetsAcrossTwoRestores(t *testing.T) {
 	third := startRestoredEventLog(t, archive, backupPath+"2")
 	laterLines += third.runCommand(0, "tail", "--from", third.appendTextEvent("third"))
 
-	requireSameOutput(t, third.runCommand(0, "tail"), firstLines+laterLines)
+	requireSameOutput(t, third.runCommand(0, "tail", fromOldestFlag), firstLines+laterLines)
 	requireSameOutput(t, third.runCommand(0, "tail", "--from", firstOffset), firstLines+laterLines)
 	requireSameOutput(t, third.runCommand(0, "tail", "--after", keptOffset), laterLines)
 	requireText(t, third.runCommand(2, "tail", "--after", discardedOffset), "another cluster or history")
@@ -53,7 +53,7 @@ func TestEventLogKeepsItsEventsAndOffsetsAcrossTwoRestores(t *testing.T) {
 		require.NoError(t, os.Remove(path))
 	}
 	third.giveUpEarlierEvents()
-	requireSameOutput(t, third.runCommand(0, "tail"), laterLines)
+	requireSameOutput(t, third.runCommand(0, "tail", fromOldestFlag), laterLines)
 	third.runCommand(2, "tail", "--from", firstOffset)
 }
 
@@ -78,7 +78,7 @@ func TestOldestStartOmitsTheHistoryBeforeAPrunedOne(t *testing.T) {
 	second.terminateEveryNode()
 	third := startRestoredEventLog(t, archive, backupPath+"2")
 
-	requireSameOutput(t, third.runCommand(0, "tail"), keptLine)
+	requireSameOutput(t, third.runCommand(0, "tail", fromOldestFlag), keptLine)
 	if output := third.runCommand(2, "tail", "--from", firstOffset); !strings.Contains(output, `"first"`) ||
 		strings.Contains(output, `"kept"`) {
 		t.Errorf("expected only the event before the pruned ops in:\n%s", output)

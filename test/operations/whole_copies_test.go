@@ -162,7 +162,7 @@ func TestReplacementOfOneStoreAcceptsNoLoss(t *testing.T) {
 		_, oldestLogOp := d.getFeedStatuses()
 		return oldestLogOp > 1
 	})
-	expected, id := d.runCommand(0, "tail"), config.NewReplicaID(0)
+	expected, id := d.runCommand(0, "tail", fromOldestFlag), config.NewReplicaID(0)
 	d.restartWithEmptyDisk(id, d.getMachineStore(id))
 	output := d.runCommand(0, "archive", "remove", machineStore)
 	requireText(t, output, "Removed the archive "+machineStore+" of replica-0")
@@ -171,7 +171,7 @@ func TestReplacementOfOneStoreAcceptsNoLoss(t *testing.T) {
 	if output := d.runCommand(0, "archive", "status"); strings.Contains(output, "Accepted loss") {
 		t.Fatalf("the catalog has a gap:\n%s", output)
 	}
-	requireSameOutput(t, d.runCommand(0, "tail", "--archive", d.getMachineStore(id), expectAnyOpFlag), expected)
+	requireSameOutput(t, d.runCommand(0, "tail", fromOldestFlag, "--archive", d.getMachineStore(id), expectAnyOpFlag), expected)
 }
 
 // setArchiveStore makes url the only element of archive_stores in the operator's cluster file.
@@ -367,7 +367,7 @@ func TestEventsOfARestoredGapSurviveAMoveAndNewMachines(t *testing.T) {
 	d := initializeCluster(t, 3, 0, eventLogFlag, "retention_bytes=1MiB", getArchiveStoresSetting(oldStore))
 	d.restoreEachReplica(expectAnyOpFlag, "--allow-missing-events")
 	d.appendTextEvent("restored")
-	expected := d.runCommand(0, "tail")
+	expected := d.runCommand(0, "tail", fromOldestFlag)
 
 	restoreFiles := hideFirstFiles(t, oldStore) // The refill cannot finish.
 	d.setArchiveStore(machineStore)
@@ -384,7 +384,7 @@ func TestEventsOfARestoredGapSurviveAMoveAndNewMachines(t *testing.T) {
 	for _, id := range d.getReplicaIDs() {
 		d.replaceMachine(id, machineStore)
 	}
-	requireSameOutput(t, d.runCommand(0, "tail"), expected)
+	requireSameOutput(t, d.runCommand(0, "tail", fromOldestFlag), expected)
 }
 
 func TestRemovalProtectsTheExistingEventsOfARestoredGap(t *testing.T) {
