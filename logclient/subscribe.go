@@ -40,8 +40,8 @@ const (
 	// StartSnapshot begins with records that list the state, and continues with the later changes. Not every
 	// application has snapshots.
 	StartSnapshot
-	// StartOldest begins at the oldest change that a replica has, also if earlier ones are gone. It needs the answers of
-	// all replicas if each of those that answer may lack changes that are within the retention.
+	// StartOldest begins at the oldest change that a replica has, also if earlier ones are gone. It needs the answers
+	// of all replicas if each of those that answer may lack changes that are within the retention.
 	StartOldest
 )
 

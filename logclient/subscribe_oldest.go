@@ -75,7 +75,8 @@ func (s *Subscription[C]) checkHasFirstChange(ctx context.Context) error {
 		}
 	}
 	return fmt.Errorf("%w: the changes before offset %s are gone; to start there, set StartOldest (--from oldest, or "+
-		"from=oldest over HTTP)", ErrOffsetNotRetained, Offset{Cluster: s.monitor.findOffsetPrefix(oldestOp), Op: oldestOp})
+		"from=oldest over HTTP)", ErrOffsetNotRetained,
+		Offset{Cluster: s.monitor.findOffsetPrefix(oldestOp), Op: oldestOp})
 }
 
 // isFirstOpUnconfirmed reports whether an event log starts after op 1, and none of the replicas that can serve it knows

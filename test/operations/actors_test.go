@@ -53,7 +53,7 @@ func TestFeedNamesWhoDidWhatAlsoAfterARestore(t *testing.T) {
 	require.NoError(t, err)
 
 	hold, confirmation := "hold sales public A", "confirm sales public A "+payment.String()
-	for _, lines := range []string{d.runCommand(0, "tail", fromOldestFlag), d.callHTTP(200, "consumer", "GET /v1/changes", "")} {
+	for _, lines := range []string{d.runCommand(0, "tail"), d.callHTTP(200, "consumer", "GET /v1/changes", "")} {
 		requireAttributions(t, lines, "create_show admin", "create_section admin", "set_seat_class admin A",
 			hold, hold, confirmation, confirmation, "refund admin public A")
 	}

@@ -73,5 +73,6 @@ func TestArchiveSkipsParentFilesBeforeThePruneOfTheFork(t *testing.T) {
 	for _, path := range paths {
 		require.NoError(t, os.Remove(path))
 	}
-	requireSameOutput(t, d.runCommand(0, "tail", fromOldestFlag, "--archive", directory, "--expect-through", lastOffset), expected)
+	requireSameOutput(t, d.runCommand(0, "tail", fromOldestFlag, "--archive", directory, "--expect-through",
+		lastOffset), expected)
 }

@@ -131,7 +131,8 @@ func TestKnownBugSinkListsInheritedChangesAsLostOnceTheyAreRecycled(t *testing.T
 				d.startAndWaitUntilVerified(d.getReplicaIDs()[index])
 			}
 		}
-		inherited := requireSubmatch(t, d.runCommand(0, "tail", fromOldestFlag), `"(\w+`+offset[strings.Index(offset, "-"):]+`)"`)
+		inherited := requireSubmatch(t, d.runCommand(0, "tail", fromOldestFlag),
+			`"(\w+`+offset[strings.Index(offset, "-"):]+`)"`)
 		from, err := client.ParseOffset(inherited)
 		require.NoError(t, err)
 		config := client.SubscribeConfig{From: from}

@@ -78,5 +78,6 @@ func TestTailReadsARestoredHistoryWhoseFirstFileIsPruned(t *testing.T) {
 	second.runCommand(0, "prune-archive", backupPath, archive)
 	offset := second.appendTextEvent("kept")
 	second.terminateEveryNode()
-	requireText(t, second.runCommand(0, "tail", fromOldestFlag, "--archive", archive, "--expect-through", offset), `"kept"`)
+	requireText(t, second.runCommand(0, "tail", fromOldestFlag, "--archive", archive, "--expect-through", offset),
+		`"kept"`)
 }

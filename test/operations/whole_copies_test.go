@@ -171,7 +171,7 @@ func TestReplacementOfOneStoreAcceptsNoLoss(t *testing.T) {
 	if output := d.runCommand(0, "archive", "status"); strings.Contains(output, "Accepted loss") {
 		t.Fatalf("the catalog has a gap:\n%s", output)
 	}
-	requireSameOutput(t, d.runCommand(0, "tail", fromOldestFlag, "--archive", d.getMachineStore(id), expectAnyOpFlag), expected)
+	requireSameOutput(t, d.runCommand(0, "tail", "--archive", d.getMachineStore(id), expectAnyOpFlag), expected)
 }
 
 // setArchiveStore makes url the only element of archive_stores in the operator's cluster file.
