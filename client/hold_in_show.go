@@ -57,8 +57,7 @@ func (s ShowSearch) NewHold(
 }
 
 // HoldInShow holds adjacent seats in the best section of a show that has them, or else tickets of a pool, with one
-// event. A retry returns the same
-// seats. The error is StatusSoldOut only if each selected section is sold out.
+// event. A retry returns the same seats. The error is StatusSoldOut only if each selected section is sold out.
 func (o Operations) HoldInShow(
 	ctx context.Context, search ShowSearch, reservationID, customerID reservation.ID, timeoutSeconds uint32,
 ) (reservation.Seats, reservation.Result, error) {
