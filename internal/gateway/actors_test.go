@@ -10,7 +10,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
-func TestActorIsNamedOnceAndOnlyFromRulesVersion4(t *testing.T) {
+func TestActorIsNamedOnce(t *testing.T) {
 	h := newHarness(t, Options{})
 	client := h.openSession("sales")
 	client.handle.principal = credentials.Principal{Name: "kiosk", ID: 7, Role: credentials.RoleSales}.
@@ -28,27 +28,16 @@ func TestActorIsNamedOnceAndOnlyFromRulesVersion4(t *testing.T) {
 		requireEqual(t, "kinds, actors and limits", actual, expected)
 		h.answerAllPacks(0)
 	}
-	requireBatches("(1 0 0)")
-	status := h.replicas[0].status
-	status.AcceptsActors = true
-	h.setStatus(0, status)
 	requireBatches("(6 7 0)(1 7 9)")
 	requireBatches("(1 7 9)")
 	h.requireOwnReplies(client)
 }
 
-// openKioskSession returns a client with actor 7, whose name is not logged, in a cluster that accepts actors.
+// openKioskSession returns a client with actor 7, whose name is not logged.
 func (h *harness) openKioskSession() *testClient {
 	client := h.openSession("sales")
 	client.handle.principal = credentials.Principal{Name: "kiosk", ID: 7, Role: credentials.RoleSales}
-	h.setActorAcceptance(true)
 	return client
-}
-
-func (h *harness) setActorAcceptance(acceptsActors bool) {
-	status := h.replicas[0].status
-	status.AcceptsActors = acceptsActors
-	h.setStatus(0, status)
 }
 
 // sendAndDescribeBatches sends one request, and returns the kind and the actor of each unanswered batch.
@@ -69,14 +58,6 @@ func TestEachPackNamesItsActorUntilTheNameIsCommitted(t *testing.T) {
 	requireEqual(t, "batches", h.sendAndDescribeBatches(client), "(6 7)(1 7)(6 7)(1 7)")
 	h.answerAllPacks(0)
 	requireEqual(t, "batches after the results", h.sendAndDescribeBatches(client), "(1 7)")
-}
-
-// A forwarding backup reports the rules of its own commit.
-func TestStatusOfALaggingReplicaRemovesNoActor(t *testing.T) {
-	h := newHarness(t, Options{})
-	client := h.openKioskSession()
-	h.setActorAcceptance(false)
-	requireEqual(t, "batches", h.sendAndDescribeBatches(client), "(6 7)(1 7)")
 }
 
 func TestActorIsNamedAgainWhenItsIDGetsAnotherName(t *testing.T) {

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -18,9 +17,6 @@ const (
 	// routeLookahead is the distance at which the client of a later reply is prefetched.
 	routeLookahead = 4
 )
-
-// errNoChannels is transient: a gateway learns the rules version only from a replica that has a commit.
-var errNoChannels = errors.New("no replica has reported rules version 2 to this gateway yet")
 
 // route says where the reply to one batch goes. Route i of a group belongs to its batch i.
 type route struct {
@@ -114,15 +110,6 @@ func (g *Gateway) validateBatch(batch *multibatch.Batch) error {
 		return fmt.Errorf("request of %d events exceeds the pack size limit of %d bytes",
 			batch.GetEventCount(), g.options.MaxPackSize)
 	}
-	if batch.Channel != 0 && g.uplink.loggedTime.Load() == 0 { // Replicas report a logged time from rules version 2.
-		return fmt.Errorf("channel %d: %w", batch.Channel, errNoChannels)
-	}
-	if batch.Limits.IsOwnerOnly && !g.uplink.hasAcceptedActors.Load() {
-		return errNoOwners
-	}
-	if batch.IsKeyLookup && g.uplink.loggedTime.Load() == 0 {
-		return ErrNoKeyLookup
-	}
 	return batch.Validate()
 }
 
@@ -138,9 +125,6 @@ func (g *Gateway) getQueueSize() int {
 // addBatch adds a valid batch to the open group, and finishes groups at their limits.
 func (g *Gateway) addBatch(batch multibatch.Batch, route route, turnWait time.Duration) {
 	deadline := groupDeadline{hasKeyLookups: batch.IsKeyLookup, deadlineReduction: computeDeadlineReduction(&route)}
-	if g.uplink.omitsActors.Load() {
-		batch.Actor = 0 // Rules version 4 may start before its transmission, and the actor would have no name.
-	}
 	if batch.Actor != 0 && !g.hasCommittedName(&batch) {
 		g.reserveSpace(countEntries(&batch)+1, multibatch.EventSize+len(batch.Events), deadline)
 		g.nameActor(&batch, deadline)

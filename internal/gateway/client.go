@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
@@ -220,10 +219,7 @@ func (g *Gateway) handleRequest(client *Client, frame wire.ClientFrame) error {
 		Events:           request.Events,
 	}
 	batch.Limits.IsOwnerOnly = client.principal.GetPolicy().IsOwnerOnly
-	if err := g.validateBatch(&batch); errors.Is(err, errNoChannels) || errors.Is(err, errNoOwners) {
-		g.failClient(client, wire.ClientErrorUnavailable, err.Error())
-		return nil
-	} else if err != nil {
+	if err := g.validateBatch(&batch); err != nil {
 		return err
 	}
 	g.unmarkStandby(client)

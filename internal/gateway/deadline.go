@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"time"
 
@@ -12,9 +11,6 @@ import (
 // A transmitted pack can wait in a socket or a queue for any time, so only its execution can bound its age.
 // Its deadline derives from the last logged time that the gateway knew when it accepted the pack's batches.
 // A delayed status therefore makes a deadline earlier, never later.
-
-// ErrNoKeyLookup refuses a batch with IsKeyLookup while the cluster takes no deadlines.
-var ErrNoKeyLookup = errors.New("the lookup of a key needs rules version 2, which no replica has reported")
 
 // maxSharedDeadlineReduction leaves a client's write 8 s in a pack with HTTP writes. After that the client resends it.
 const maxSharedDeadlineReduction = multibatch.MaxWriteAge - 8*time.Second

@@ -14,7 +14,6 @@ func TestKeyLookupsHaveAnExpiredPackOfTheirOwn(t *testing.T) {
 		batch.IsKeyLookup = true
 		return h.gateway.Submit(h.now, Sender{}, batch, func(multibatch.Reply, error) {})
 	}
-	require.ErrorIs(t, submitLookup(), ErrNoKeyLookup, "rules version 2")
 	h.announcePrimaryAtTime(0, 1000)
 	h.submitKeyedWrite()
 	require.NoError(t, submitLookup())
@@ -22,4 +21,18 @@ func TestKeyLookupsHaveAnExpiredPackOfTheirOwn(t *testing.T) {
 	h.submitKeyedWrite()
 	h.poll()
 	h.requirePackDeadlines(0, 1030, multibatch.ExpiredDeadline, 1030)
+}
+
+func TestKeyLookupBeforeTheFirstStatusKeepsItsExpiredDeadline(t *testing.T) {
+	h := newHarness(t, Options{})
+	h.announcePrimaryAtTime(0, 0)
+	h.gateway.uplink.setPrimaryIndex(noPrimary)
+	batch := multibatch.NewKeyedBatch("scope", "key", buildEvents(1, 1, 1))
+	batch.IsKeyLookup = true
+	require.NoError(t, h.gateway.Submit(h.now, Sender{}, batch, func(multibatch.Reply, error) {}))
+	h.submitKeyedWrite()
+	h.poll()
+	h.announcePrimaryAtTime(0, 1000)
+	h.poll()
+	h.requirePackDeadlines(0, multibatch.ExpiredDeadline, 1030)
 }

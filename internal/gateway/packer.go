@@ -121,7 +121,6 @@ func (u *Uplink) sendPacks() (deadline time.Duration) {
 				return noDeadline
 			}
 			u.withdrawExpiredWrites(next)
-			u.removeActors(next)
 			u.sendPack(next)
 		}
 		p.sentCount++

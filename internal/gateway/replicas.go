@@ -131,8 +131,6 @@ func (u *Uplink) handleStatus(replicaIndex int, status wire.GatewayStatus) {
 		u.isExclusive.Store(status.IsExclusive)
 		u.weightHint.Store(status.WeightHint)
 		u.isLogFull.Store(status.IsLogFull)
-		u.omitsActors.Store(!status.AcceptsActors && !u.hasAcceptedActors.Load())
-		u.hasAcceptedActors.CompareAndSwap(false, status.AcceptsActors)
 	}
 }
 

@@ -34,7 +34,6 @@ type Uplink struct {
 	historyID atomic.Pointer[wire.HistoryID]
 
 	nextMaintenanceTime time.Duration
-	legacyDecoder       multibatch.PackDecoder
 
 	// The cores use only the following fields.
 	inbox    groupChannel
@@ -50,10 +49,6 @@ type Uplink struct {
 	predictedHint predictedHint
 	// isLogFull is the last wire.GatewayStatus.IsLogFull on the route.
 	isLogFull atomic.Bool
-	// omitsActors is set from the first status on the route until the first with AcceptsActors.
-	omitsActors atomic.Bool
-	// hasAcceptedActors is set by the first status with AcceptsActors.
-	hasAcceptedActors atomic.Bool
 	// tcpStandbyCount counts the standby connections of all cores that hold a descriptor.
 	tcpStandbyCount atomic.Int64
 	// recentLatency covers the recent and the unanswered packs, so that an idle core knows of a slow cluster too.

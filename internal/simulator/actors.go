@@ -59,8 +59,7 @@ type senderObserver interface {
 
 // actorHistory is what the log has recorded about the actors.
 type actorHistory struct {
-	maxPackSize     int
-	hasEarlierRules bool // The log has an op before wire.RulesVersion4, so a gateway may have omitted actors.
+	maxPackSize int
 	// nameNumbers start at 1, in the order of each actor's first name batch.
 	nameNumbers map[uint32]uint32
 	keyCounts   map[uint32]int
@@ -72,8 +71,6 @@ func (h *actorHistory) checkActor(prepare *wire.Prepare, batch *multibatch.Batch
 	namedSize := multibatch.PackHeaderSize + 2*multibatch.MaxBatchEntrySize + multibatch.EventSize + len(batch.Events)
 	switch {
 	case actor == 0:
-	case prepare.RulesVersion.GetLogPart() < wire.RulesVersion4:
-		failf("op %d has actor %d under rules version %d", op, actor, prepare.RulesVersion)
 	case batch.Kind == multibatch.KindNameActor:
 		if name := string(bytes.TrimRight(batch.Events, "\x00")); name != newPrincipal(actor).Name {
 			failf("op %d gives actor %d the name %q", op, actor, name)
@@ -98,7 +95,7 @@ const maxAccountCount = 47
 
 // checkSender takes an applied batch and the actor that has sent it.
 func (h *actorHistory) checkSender(op uint64, batch *multibatch.Batch, expected uint32) {
-	if batch.Actor != expected && (batch.Actor != 0 || !h.hasEarlierRules) {
+	if batch.Actor != expected {
 		failf("op %d applies a request as actor %d, expected %d", op, batch.Actor, expected)
 	}
 }

@@ -106,17 +106,6 @@ func (n *replicaNode) tryForceQuorum(promotedIDs ...int) (isAccepted bool) {
 	if n.isPaused || n.isImpaired || parentID.IsZero() || n.isForkPending() {
 		return false
 	}
-	for _, node := range n.replicas {
-		if node.getMaxRulesVersion() >= wire.RulesVersion4 {
-			continue
-		}
-		if !n.isInjecting { // The command needs the upgrade.
-			node.stop(stopClose)
-			node.maxRulesVersion = 0
-			node.start()
-		}
-		return false
-	}
 	options := vsr.ForkOptions{PromotedIDs: promotedIDs, AbandonsInheritedLog: n.isInheritedLogAbsent()}
 	if n.core.ForceQuorum(parentID, options) != nil {
 		return false

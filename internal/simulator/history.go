@@ -79,7 +79,6 @@ func (h *history) checkPrepare(prepare *wire.Prepare, resultPacks []executor.Res
 		}
 	}
 	h.appliedEvents = executor.Changes{}
-	h.actors.hasEarlierRules = h.actors.hasEarlierRules || prepare.RulesVersion.GetLogPart() < wire.RulesVersion4
 	packIndex := 0
 	for _, pack := range prepare.Packs() {
 		header, batches, err := h.packDecoder.Decode(pack)

@@ -75,7 +75,7 @@ func (s *simulation) sendPeerMessage(sender, receiver *replicaNode, message *wir
 	if message.Type.IsBulk() {
 		delay += s.drawDelay(s.network.meanBulkDelay)
 	}
-	s.scratch = wire.AppendPeerMessageHeader(s.scratch[:0], message, wire.GetSupportedLinkVersions().Max)
+	s.scratch = wire.AppendPeerMessageHeader(s.scratch[:0], message)
 	s.addToTraceHash(xxh3.Hash(s.scratch))
 	for payload := range message.GetPayloads {
 		s.scratch = append(s.scratch, payload...)

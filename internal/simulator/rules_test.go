@@ -103,14 +103,14 @@ func TestUpgradeFromThePreviousRulesUnderFaults(t *testing.T) {
 		p := drawParameters(random, drawTicketingWorkload)
 		p.upgradeProbability, p.archive = 0.3, nil
 		s := newSimulation(p, random, nil)
-		s.replicas[2].maxRulesVersion = wire.RulesVersion3
+		s.replicas[2].maxRulesVersion = wire.RulesVersion5
 		if err := s.catchFailure(s.runPhases); err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
 		hasUsedPreviousRules = hasUsedPreviousRules || s.counters[CounterRequestUnderEarlierRules] > 0
 	}
 	if !hasUsedPreviousRules {
-		t.Fatal("no seed has executed a request under rules version 3")
+		t.Fatal("no seed has executed a request under rules version 5")
 	}
 }
 

@@ -102,7 +102,7 @@ func newVectors() map[string]vector {
 		} else {
 			message.Body = append([]byte{}, bodies[messageType]...)
 		}
-		frame := slices.Concat(wire.AppendPeerMessageHeader(nil, message, wire.LinkVersion3),
+		frame := slices.Concat(wire.AppendPeerMessageHeader(nil, message),
 			slices.Concat(slices.Collect(message.GetPayloads)...))
 		vectors["peer_"+messageType.String()] = newFrameVector(message, frame, wire.LinkFramePeer,
 			wire.ParsePeerMessage)

@@ -29,8 +29,6 @@ type packForwarder struct {
 
 	path  primaryPath
 	links [wire.MaxMemberCount]forwardingLink
-	// peerRulesVersions has the last wire.PeerMessage.HeadRulesVersion of each peer.
-	peerRulesVersions [wire.MaxMemberCount]wire.RulesVersion
 	// linkView is the view at the last call of checkForwardingLinks.
 	linkView uint64
 	// routes has an entry for each gateway whose last pack came from a peer.
@@ -88,20 +86,13 @@ func (f *packForwarder) findPrimaryPath() (path primaryPath) {
 	for index := range f.membership.Members.IterateSlots {
 		state, _ := f.protocol.GetPeerState(index)
 		isUsable := f.protocol.IsPeerReachable(index) && !f.hasForwardingLinkFailed(index) &&
-			state.View == f.protocol.GetView() && state.PrimaryPathLength != 0 && !f.lacksActorRulesOf(index) &&
+			state.View == f.protocol.GetView() && state.PrimaryPathLength != 0 &&
 			int(state.PrimaryPathLength) < f.membership.Members.GetCount()
 		if isUsable && (path.length == 0 || state.PrimaryPathLength+1 < path.length) {
 			path = primaryPath{view: state.View, length: state.PrimaryPathLength + 1, nextPeer: index}
 		}
 	}
 	return path
-}
-
-// lacksActorRulesOf reports whether the log of a peer has wire.RulesVersion4, and the committed log of this replica
-// does not. Its status would make a gateway omit the actors that the primary accepts.
-func (f *packForwarder) lacksActorRulesOf(index int) bool {
-	return f.protocol.GetCommittedHeader().RulesVersion.GetLogPart() < wire.RulesVersion4 &&
-		f.peerRulesVersions[index].GetLogPart() >= wire.RulesVersion4
 }
 
 // removeRoute makes the results of gateway use its direct link.

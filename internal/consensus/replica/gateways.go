@@ -100,17 +100,16 @@ func (r *Replica) getGatewayStatus() wire.GatewayStatus {
 		HistoryID:   r.protocol.GetHistoryID(),
 		LoggedTime:  r.getDeadlineBaseTime(),
 
-		AcceptsActors: r.acceptsActors(),
+		AcceptsActors: true,
 		WeightHint:    r.execution.statistics.WeightHint,
 	}
 }
 
-// announceRole sends the status at once if the view, the route or the rules have changed, or LoggedTime is no longer 0.
+// announceRole sends the status at once if the view or the route has changed, or LoggedTime is no longer 0.
 func (r *Replica) announceRole() {
 	sent := &r.gateways.lastSentStatus
 	if sent.View != r.protocol.GetView() || sent.IsPrimary != r.offersPrimaryRoute() ||
-		sent.CanForward != r.offersForwarding() || sent.LoggedTime == 0 && r.getDeadlineBaseTime() != 0 ||
-		sent.AcceptsActors != r.acceptsActors() {
+		sent.CanForward != r.offersForwarding() || sent.LoggedTime == 0 && r.getDeadlineBaseTime() != 0 {
 		r.gateways.broadcastStatus(r.getGatewayStatus())
 	}
 }

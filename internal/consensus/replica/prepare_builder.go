@@ -78,9 +78,6 @@ func (b *prepareBuilder) queuePack(header multibatch.PackHeader, message wire.Pa
 	if isDuplicate || queue.rawSize > 2*b.limits.WindowBytes || b.publisher.isFull() {
 		return
 	}
-	if multibatch.HasActors(message.Pack) && b.protocol.GetHead().RulesVersion.GetLogPart() < wire.RulesVersion4 {
-		return // Version 0.4 could not read the log. The gateway resends the pack without them.
-	}
 	queue.unanswered[header.ID] = b.newUnansweredPack()
 	queue.packs = append(queue.packs,
 		queuedPack{b.buffers.Clone(message.Pack), header.RawSize, message.FanOutMask, header.ID})

@@ -85,7 +85,6 @@ func (r *Replica) HandlePeerMessage(message *wire.PeerMessage) {
 		r.fail(err)
 		return
 	}
-	r.forwarder.peerRulesVersions[message.Sender] = message.HeadRulesVersion
 	r.followIncarnation(int(message.Sender), message.Incarnation)
 	r.publisher.agreement.addSpeculation(int(message.Sender), message.Speculation)
 	switch message.Type {

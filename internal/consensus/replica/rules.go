@@ -35,11 +35,6 @@ func (r *Replica) checkPeerRules(message *wire.PeerMessage) error {
 	return nil
 }
 
-// acceptsActors returns wire.GatewayStatus.AcceptsActors.
-func (r *Replica) acceptsActors() bool {
-	return r.protocol.GetCommittedHeader().RulesVersion.GetLogPart() >= wire.RulesVersion4
-}
-
 // getDeadlineBaseTime returns wire.GatewayStatus.LoggedTime. Deadlines need wire.RulesVersion2.
 func (r *Replica) getDeadlineBaseTime() int64 {
 	if r.protocol.GetCommittedHeader().RulesVersion < wire.RulesVersion2 {
@@ -48,18 +43,18 @@ func (r *Replica) getDeadlineBaseTime() int64 {
 	return max(r.protocol.GetLoggedTime(), r.protocol.GetHead().Timestamp)
 }
 
-// awaitsDeadlineRules reports whether the committed log is empty, or ends with the rules of release 0.3 or earlier.
-// The replica then offers no route, because a gateway might send it packs without a deadline.
-func (r *Replica) awaitsDeadlineRules() bool {
+// awaitsMinimumRules reports whether the committed log is empty, or ends with the rules of release 0.5 or earlier.
+// The replica then offers no route, because gateways rely on the deadlines, actors and fences of later rules.
+func (r *Replica) awaitsMinimumRules() bool {
 	return r.protocol.GetCommittedHeader().RulesVersion.GetLogPart() < r.Limits.Protocol.RulesVersions.Min
 }
 
 // offersPrimaryRoute returns wire.GatewayStatus.IsPrimary.
 func (r *Replica) offersPrimaryRoute() bool {
-	return r.protocol.IsServing() && !r.awaitsDeadlineRules()
+	return r.protocol.IsServing() && !r.awaitsMinimumRules()
 }
 
 // offersForwarding returns wire.GatewayStatus.CanForward.
 func (r *Replica) offersForwarding() bool {
-	return r.forwarder.canForward() && !r.IsStandby() && !r.awaitsDeadlineRules()
+	return r.forwarder.canForward() && !r.IsStandby() && !r.awaitsMinimumRules()
 }

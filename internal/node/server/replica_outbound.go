@@ -84,10 +84,7 @@ func (h *replicaHost) SendToPeer(slot int, message *wire.PeerMessage) {
 		h.shouldDrop(h.options.Index, link.peer) {
 		return
 	}
-	if message.Type == wire.PeerFork && link.acceptance.Version < wire.LinkVersion4 {
-		return
-	}
-	h.scratch = wire.AppendPeerMessageHeader(h.scratch[:0], message, link.acceptance.Version)
+	h.scratch = wire.AppendPeerMessageHeader(h.scratch[:0], message)
 	conn.Write(h.scratch)
 	for payload := range message.GetPayloads {
 		conn.WriteImmutable(payload)

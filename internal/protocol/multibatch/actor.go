@@ -49,9 +49,6 @@ func NewNameBatch(actor uint32, name string) Batch {
 	return Batch{Kind: KindNameActor, Actor: actor, Events: event}
 }
 
-// HasActors reports whether pack has a format that needs wire.RulesVersion4.
-func HasActors(pack []byte) bool { return selectPackFormat(pack) != &packFormat }
-
 func (b *Batch) selectFormat() *format {
 	switch {
 	case b.Actor == 0:

@@ -48,8 +48,8 @@ func TestPackOfGroupsKeepsActorsAndLimitsWithinItsSizeLimit(t *testing.T) {
 			t.Fatalf("decoded %+v and %+v with error %v, expected %+v", header, batches, err, expected)
 		}
 		hasActor := slices.ContainsFunc(expected, func(b Batch) bool { return b.Actor != 0 })
-		if HasActors(pack) != hasActor {
-			t.Fatalf("HasActors = %t, expected %t", !hasActor, hasActor)
+		if (selectPackFormat(pack) != &packFormat) != hasActor {
+			t.Fatalf("the format has actors: %t, expected %t", !hasActor, hasActor)
 		}
 	}
 }

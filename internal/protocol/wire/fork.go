@@ -80,15 +80,12 @@ func (r *ForkRecord) Encode() []byte {
 
 // ParseForkRecord is the inverse of Encode.
 func ParseForkRecord(body []byte) (record ForkRecord, err error) {
-	if len(body) == binary.Size(record)-binary.Size(record.Omissions) { // The sender has version 0.5.
-		body = slices.Concat(body, make([]byte, binary.Size(record.Omissions)))
-	}
 	_, err = binary.Decode(body, binary.LittleEndian, &record)
 	return record, err
 }
 
 // AppendForkNotice appends a LinkFrameKeepAlive which tells a dialing replica that the fork id has served. It may
-// precede the acceptance or the refusal of the link. Version 0.5 ignores the payload.
+// precede the acceptance or the refusal of the link.
 func AppendForkNotice(buffer []byte, id HistoryID) []byte {
 	return append(AppendLinkFrameHeader(buffer, LinkFrameKeepAlive, len(id)), id[:]...)
 }

@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"encoding/binary"
 	"testing"
 )
 
@@ -32,11 +31,9 @@ func TestForkRecordKnowsEveryForkThatItHasDropped(t *testing.T) {
 	}
 }
 
-func TestForkRecordOfTheFifthReleaseConflictsWithNoFork(t *testing.T) {
-	sent := ForkRecord{Forks: [MaxForkCount]Fork{{ParentID: HistoryID{1}}}}
-	body := sent.Encode()
-	record, err := ParseForkRecord(body[:len(body)-binary.Size(sent.Omissions)])
-	if err != nil || record != sent || !record.KnowsFork(NewForkHistoryID(1<<16, HistoryID{1}, 0)) {
-		t.Fatalf("the record is %+v with error %v, expected %+v, which knows every fork", record, err, sent)
+func TestForkRecordThatTheFifthReleaseStoredConflictsWithNoFork(t *testing.T) {
+	record := ForkRecord{Forks: [MaxForkCount]Fork{{ParentID: HistoryID{1}}}}
+	if !record.KnowsFork(NewForkHistoryID(1<<16, HistoryID{1}, 0)) {
+		t.Fatalf("the record %+v has no omissions, and does not know every fork", record)
 	}
 }

@@ -60,7 +60,8 @@ type GatewayStatus struct {
 	// IsLogFull asks the gateway to refuse writes, because no majority has disk space for them. It needs IsPrimary or
 	// CanForward, and is the second bit of their bytes.
 	IsLogFull bool
-	// AcceptsActors says that RulesVersion4 is committed. It is encoded like IsLogFull, as the third bit.
+	// AcceptsActors is always set, because a gateway of version 0.6 otherwise removes the actors from its packs. It is
+	// encoded like IsLogFull, as the third bit.
 	AcceptsActors bool
 	// CanForward says that the sender has a path to the primary of View: see PackMessage.ShouldForward.
 	CanForward bool

@@ -35,7 +35,7 @@ const (
 	PeerForwardedPack   // hop count in Last, one pack in Body
 	// gateway ID in First, hop count in Last, one result pack in Body
 	PeerForwardedResult
-	PeerFork // Body: the ForkRecord of HistoryID. It needs LinkVersion4.
+	PeerFork // Body: the ForkRecord of HistoryID.
 )
 
 var peerMessageNames = [...]string{
@@ -162,17 +162,15 @@ type ReplicaState struct {
 	TimeView     uint64
 	Monotonic    time.Duration
 	// BootID identifies the clock Monotonic, or is 0. ProcessAge is the time since Incarnation was drawn.
-	// Both are 0 before LinkVersion4.
 	BootID     uint64
 	ProcessAge time.Duration
-	// HasRecovered says that a sender in StatusRecovering has the replies and the log that its recovery needs. It is
-	// false before LinkVersion4, whose replicas leave that status at once instead.
+	// HasRecovered says that a sender in StatusRecovering has the replies and the log that its recovery needs.
 	HasRecovered bool
-	// IsReplaced says that the sender has a ReplicaMetadata.SuccessorID. It is false before version 0.6.
+	// IsReplaced says that the sender has a ReplicaMetadata.SuccessorID.
 	IsReplaced bool
-	// LacksChangeRecorder says that the sender's build makes the events the changes. It is false before version 0.6.
+	// LacksChangeRecorder says that the sender's build makes the events the changes.
 	LacksChangeRecorder bool
-	// RecordsReservations says that the sender's build merges Reservations. It is false before version 0.6.
+	// RecordsReservations says that the sender's build merges Reservations.
 	RecordsReservations bool
 	// Echoes has a zero entry for the sender, and for each peer from which it has received nothing.
 	Echoes [MaxMemberCount]Echo
@@ -181,9 +179,8 @@ type ReplicaState struct {
 	// Head is the end of the sender's log, and Durable the end of its synced part.
 	Head, Durable Position
 	// Lost is the end of a log that the sender once synced and can no longer read, or zero.
-	Lost       Position
-	Checkpoint CheckpointSummary
-	// CheckpointReport and Speculation are zero before LinkVersion4.
+	Lost             Position
+	Checkpoint       CheckpointSummary
 	CheckpointReport CheckpointReport
 	Speculation      SpeculationReport
 	// Generations are those that the sender's disk records, its own included.
@@ -197,7 +194,7 @@ type ReplicaState struct {
 	CommitChecksum Checksum
 	// HeadRulesVersion is that of the prepare at Head, and MaxRulesVersion the highest that the sender executes.
 	HeadRulesVersion, MaxRulesVersion RulesVersion
-	// Membership is the latest of HistoryID that the sender knows to be committed. It is zero before LinkVersion4.
+	// Membership is the latest of HistoryID that the sender knows to be committed.
 	Membership Membership
 }
 
@@ -225,13 +222,9 @@ const peerHeaderSize = 8 + 8*8 + 3*32 + 32 + LegacySlotCount*8 + 16 + 24 + 2*2 +
 
 // AppendPeerMessageHeader appends the frame up to the slices of GetPayloads, which the caller
 // writes next.
-func AppendPeerMessageHeader(buffer []byte, m *PeerMessage, version LinkVersion) []byte {
-	size, headerFlags := peerHeaderSize+len(m.Body), byte(0)
-	var extension []byte
-	if version >= LinkVersion4 {
-		extension = encodePeerExtension(make([]byte, 0, peerExtensionSize), &m.ReplicaState)
-		size, headerFlags = size+len(extension), peerExtensionFlag
-	}
+func AppendPeerMessageHeader(buffer []byte, m *PeerMessage) []byte {
+	extension := encodePeerExtension(make([]byte, 0, peerExtensionSize), &m.ReplicaState)
+	size, headerFlags := peerHeaderSize+len(extension)+len(m.Body), byte(peerExtensionFlag)
 	if m.Checkpoint.IsUnconfirmedCopy {
 		headerFlags |= unconfirmedCopyFlag
 	}
@@ -316,10 +309,8 @@ func ParsePeerMessage(payload []byte) (*PeerMessage, error) {
 		m.Echoes[index] = Echo{SendTime: time.Duration(input.readUint64()), HoldTime: time.Duration(input.readUint64())}
 	}
 	m.LatencyEstimate = time.Duration(input.readUint64())
-	if prefix[6]&peerExtensionFlag != 0 {
-		if err := input.readPeerExtension(&m.ReplicaState); err != nil {
-			return nil, err
-		}
+	if err := input.readPeerExtension(&m.ReplicaState); err != nil {
+		return nil, err
 	}
 	switch {
 	case m.Type < PeerHeartbeat || m.Type > PeerFork:

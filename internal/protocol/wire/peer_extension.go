@@ -7,12 +7,12 @@ import (
 	"time"
 )
 
-// From LinkVersion4, the fixed header of a peer message is followed by an extension: its size as a u16, and then the
-// fields of ReplicaState that version 3 lacks. A receiver reads absent fields as zero and skips unknown ones. The
-// sender omits the slots after that of its last member.
+// The fixed header of a peer message is followed by an extension: its size as a u16, and then further fields of
+// ReplicaState. A receiver reads absent fields as zero and skips unknown ones. The sender omits the slots after that of
+// its last member.
 
 const (
-	// peerExtensionFlag, in byte 6 of the fixed header, says that an extension follows.
+	// peerExtensionFlag, in byte 6 of the fixed header, tells version 0.6 that an extension follows.
 	peerExtensionFlag = 1 << 6
 	// recoveredFlag, in the flags of the extension, is ReplicaState.HasRecovered.
 	recoveredFlag = 1

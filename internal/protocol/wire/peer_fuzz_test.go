@@ -22,7 +22,7 @@ func newSamplePrepare() *Prepare {
 
 // encodePeerMessage returns the payload of the message's frame.
 func encodePeerMessage(message *PeerMessage) []byte {
-	frame := AppendPeerMessageHeader(nil, message, LinkVersion4)
+	frame := AppendPeerMessageHeader(nil, message)
 	for payload := range message.GetPayloads {
 		frame = append(frame, payload...)
 	}

@@ -4,11 +4,8 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
-	"net/http"
 
-	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
-	"github.com/palomar-seats/packlog/internal/node/httpjson"
 	"github.com/palomar-seats/packlog/internal/node/httpserver"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
@@ -34,22 +31,12 @@ func (k *importKey) recordStart(ctx context.Context) ([]reservation.Result, erro
 	if k.key == "" {
 		return nil, nil
 	}
-	precedingResults, err := importSubmitter{k.options}.Submit(ctx, reservation.NewLookupShow(0))
-	if err != nil {
-		return nil, err
-	}
 	start := reservation.Event{Operation: reservation.OperationLookupShow, UserData: k.digest}
-	startResults, err := k.submitMarker(ctx, k.key, false, start)
-	if err != nil {
+	if _, err := k.submitMarker(ctx, k.key, false, start); err != nil {
 		return nil, err
 	}
 	completion, err := k.submitCompletion(ctx, nil)
-	isRetry := int32(startResults[0].Sequence-precedingResults[0].Sequence) < 0
-	switch lacksLookup := errors.Is(err, gateway.ErrNoKeyLookup); {
-	case lacksLookup && isRetry:
-		return nil, markOutcomeUnknown(httpjson.NewError(http.StatusServiceUnavailable, "unavailable",
-			"an import with this key may have succeeded: finish the upgrade, or use a new key to run it again"))
-	case lacksLookup || errors.Is(err, httpserver.ErrKeyNotFound):
+	if errors.Is(err, httpserver.ErrKeyNotFound) {
 		return nil, nil
 	}
 	return completion, err

@@ -8,7 +8,6 @@ import (
 
 	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/client"
-	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/node/httpjson"
 	"github.com/palomar-seats/packlog/internal/node/httpserver"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
@@ -57,7 +56,7 @@ func (s requestSubmitter) findFirstRejection(ctx context.Context, events []jsona
 		case err == nil:
 			return markFinal(httpjson.NewError(getStatusCode(status), status.String(),
 				"the first request with this Idempotency-Key was rejected: %s", status.GetDescription()))
-		case errors.Is(err, httpserver.ErrKeyNotFound), errors.Is(err, gateway.ErrNoKeyLookup):
+		case errors.Is(err, httpserver.ErrKeyNotFound):
 			return nil
 		case !errors.Is(err, packlog.ErrKeyConflict):
 			return err
@@ -81,11 +80,8 @@ func (s requestSubmitter) findFirstResults(
 	case status != 0:
 		err = newUncomparableError(rejection)
 	}
-	switch {
-	case errors.Is(err, httpserver.ErrKeyNotFound): // The key has expired meanwhile.
+	if errors.Is(err, httpserver.ErrKeyNotFound) { // The key has expired meanwhile.
 		return nil, newUncomparableError(rejection)
-	case errors.Is(err, gateway.ErrNoKeyLookup):
-		return nil, markOutcomeUnknown(convertRejection(rejection))
 	}
 	return results, err
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/execution/session"
-	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/node/httpserver"
 	"github.com/palomar-seats/packlog/internal/ticketing/jsonapi"
 	"github.com/palomar-seats/packlog/reservation"
@@ -33,7 +32,7 @@ func (s requestSubmitter) selectKeyForm(
 	switch err := quoted.submitKeyedEvent(ctx, jsonapi.NewProbe(&events[0])); {
 	case errors.Is(err, packlog.ErrKeyConflict):
 		return headerValue, nil
-	case errors.Is(err, httpserver.ErrKeyNotFound), errors.Is(err, gateway.ErrNoKeyLookup):
+	case errors.Is(err, httpserver.ErrKeyNotFound):
 		return s.key, nil
 	default:
 		return "", err
