@@ -11,7 +11,6 @@ import (
 func TestFenceCheckDirectlyPrecedesItsWriteInOnePack(t *testing.T) {
 	const writeCount = 64
 	h := newHarness(t, Options{MaxPackSize: multibatch.MinPackSizeLimit + multibatch.MaxBatchEntrySize})
-	h.setActorAcceptance(true)
 	checkedCount := 0
 	for index := range writeCount {
 		for _, eventCount := range []int{index + 1, writeCount - index} {

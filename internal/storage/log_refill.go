@@ -24,8 +24,6 @@ type segmentRefill struct {
 	head wire.Position
 	// hasUnprovenOps says that data starts with ops of the previous file, which a lost one may have replaced.
 	hasUnprovenOps bool
-	// canShareSequence says that the log has wire.RulesVersion5, which allows parts.
-	canShareSequence bool
 	// limit outlasts each refill.
 	limit refillLimit
 }
@@ -121,12 +119,6 @@ func (l *Log) planRefill(r *segmentRefill) error {
 	if !isLoss && !isResetGap || !isRequired || successor.firstOp > committedOp {
 		return nil
 	}
-	// Version 0.5 would let a segment void the later ones with its sequence, but cannot read a log with these rules.
-	last, lastErr := l.readRecords(committedOp, committedOp, 0)
-	canShareSequence := len(last) > 0 && last[0].RulesVersion.GetLogPart() >= wire.RulesVersion5
-	if isResetGap && !canShareSequence {
-		return lastErr
-	}
 	next, readErr := l.readRecords(successor.firstOp, successor.firstOp, 0)
 	if len(next) == 0 { // The failed read has requested the repair of that record.
 		return readErr
@@ -142,7 +134,7 @@ func (l *Log) planRefill(r *segmentRefill) error {
 	*r = segmentRefill{
 		successor: successor, end: wire.Position{Op: lastOp, Checksum: next[0].Parent},
 		head: wire.Position{Op: truncateOp}, limit: r.limit,
-		descriptor: descriptor, canShareSequence: canShareSequence,
+		descriptor: descriptor,
 	}
 	if r.limit.opCount > 0 && lastOp-truncateOp > r.limit.opCount {
 		return r.restartAsPart(r.limit.opCount)
@@ -176,12 +168,6 @@ func (l *Log) describeRefilledSegment(successor *segment, truncateOp uint64) seg
 
 // restartAsPart limits r to its last opCount ops. Its segment then follows a lost one with its own sequence.
 func (r *segmentRefill) restartAsPart(opCount uint64) error {
-	if !r.canShareSequence {
-		err := fmt.Errorf("the lost ops %d to %d exceed one log file, so their refill waits for rules version %d",
-			r.descriptor.firstOp, r.end.Op, wire.RulesVersion5)
-		*r = segmentRefill{limit: r.limit}
-		return err
-	}
 	d, keptOp := &r.descriptor, r.successor.previousTruncateOp
 	if r.successor.followsReset() {
 		keptOp = r.successor.truncateOp
@@ -234,9 +220,7 @@ func (r *segmentRefill) addPrepares(prepares []*wire.Prepare) error {
 			return r.restartAsPart(r.limit.opCount)
 		}
 		record := newRecordHeader(r.descriptor, len(r.data), r.head)
-		if r.canShareSequence {
-			record.version = refillFormatVersion
-		}
+		record.version = refillFormatVersion
 		record.prepareSize, record.position, r.head = prepare.Size, prepare.GetPosition(), prepare.GetPosition()
 		r.data = append(append(r.data, make([]byte, recordHeaderSize)...), prepare.Bytes...)
 		record.encode(r.data[record.offset:])

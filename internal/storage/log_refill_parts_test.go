@@ -4,13 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -109,17 +107,15 @@ func TestLogRefillsTheGapsOfStateTransfers(t *testing.T) {
 	}
 }
 
-func TestGapOfAStateTransferStaysIfItsRefillIsUselessOrPreventsARevert(t *testing.T) {
-	for rules, firstOp := range map[wire.RulesVersion]uint64{wire.RulesVersion4: 1, wire.RulesVersion5: 40} {
-		storage := openStorage(t, vfs.NewMemoryFileSystem(testBlockSize, 1), keptLogOptions)
-		prepares := buildChainWithRules(newRandom(1), rules, 90)
-		storage.Log.SetCatalog(&catalog.Catalog{FirstOp: firstOp}, true)
-		appendEach(t, storage, prepares[:30])
-		installCheckpoint(t, storage, prepares[59].PrepareHeader)
-		appendEach(t, storage, prepares[60:])
-		if storage.Log.runMaintenance(); storage.Log.GetRefillOp() != 0 {
-			t.Errorf("rules version %d: the log requests op %d, expected none", rules, storage.Log.GetRefillOp())
-		}
+func TestGapOfAStateTransferStaysIfItsRefillIsUseless(t *testing.T) {
+	storage := openStorage(t, vfs.NewMemoryFileSystem(testBlockSize, 1), keptLogOptions)
+	prepares := buildChainWithRules(newRandom(1), wire.RulesVersion5, 90)
+	storage.Log.SetCatalog(&catalog.Catalog{FirstOp: 40}, true)
+	appendEach(t, storage, prepares[:30])
+	installCheckpoint(t, storage, prepares[59].PrepareHeader)
+	appendEach(t, storage, prepares[60:])
+	if storage.Log.runMaintenance(); storage.Log.GetRefillOp() != 0 {
+		t.Errorf("the log requests op %d, expected none", storage.Log.GetRefillOp())
 	}
 }
 
@@ -181,55 +177,4 @@ func TestLogRefillsAGapWhoseMarkerIsRecycled(t *testing.T) {
 		storage = refillWithRestarts(t, random, fileSystem, prepares, []int{0, 0, 0, 2000}[seed%4])
 		requireIntactDirectory(t, storage, fileSystem)
 	}
-}
-
-func TestRefillInPartsWaitsWhileARevertIsPossible(t *testing.T) {
-	fileSystem, prepares, segments := createReplacedLogWithRules(t, keptLogOptions, wire.RulesVersion4)
-	for _, segment := range segments {
-		require.NoError(t, fileSystem.Remove(getSegmentName(segment.fileNumber)))
-	}
-	storage := openStorage(t, fileSystem, keptLogOptions)
-	log := storage.Log
-	log.maintenance.refill.limit.byteCount = 2000
-	oldestOp := log.GetOldestOp()
-	refillFromPeer(t, log, prepares)
-	if log.GetOldestOp() != oldestOp {
-		t.Fatalf("the log starts at op %d with rules version 4, expected op %d", log.GetOldestOp(), oldestOp)
-	}
-	require.ErrorText(t, errors.New(log.GetStatus().MaintenanceError), "waits for rules version 5")
-	parent := prepares[len(prepares)-1].PrepareHeader
-	parent.RulesVersion = wire.RulesVersion5
-	appendEach(t, storage, buildChain(newRandom(4), parent, 2, 2))
-	refillFromPeer(t, log, prepares)
-	if log.GetOldestOp() != 1 {
-		t.Fatalf("the log starts at op %d with rules version 5, expected op 1", log.GetOldestOp())
-	}
-}
-
-// A repair gives the record the format version of an ordinary segment.
-func TestKnownBugFifthReleaseAcceptsARefilledFileAfterARepair(t *testing.T) {
-	random, fileSystem := newRandom(1), vfs.NewMemoryFileSystem(testBlockSize, 1)
-	storage := openStorage(t, fileSystem, keptLogOptions)
-	require.NoError(t, storage.WriteMetadata(Metadata{HistoryID: wire.HistoryID{1}}))
-	prepares := buildChainWithRules(random, wire.RulesVersion5, 60)
-	appendEach(t, storage, prepares[:5])
-	installCheckpoint(t, storage, prepares[8].PrepareHeader)
-	appendEach(t, storage, prepares[9:])
-	storage = refillWithRestarts(t, random, fileSystem, prepares, 2000)
-	requireFifthReleaseRefusesSharedSequences(t, storage.Log, fileSystem)
-	for _, segment := range slices.Clone(storage.Log.segments) {
-		data, err := readSegmentFile(fileSystem, segment.fileNumber, nil)
-		require.NoError(t, err)
-		if record, _ := parseRecordHeader(data, segment.fileNumber, 0); record.version != refillFormatVersion {
-			continue
-		}
-		data[0] ^= 1
-		require.NoError(t, writeFileAtomically(fileSystem, repairFileName, getSegmentName(segment.fileNumber), data))
-		_, err = storage.Log.Read(segment.firstOp, segment.firstOp, 1<<20)
-		require.ErrorIs(t, err, ErrCorrupt, "")
-		require.NoError(t, storage.Log.RepairRecords(prepares[segment.firstOp-1:segment.firstOp]))
-		storage.Log.runMaintenance()
-	}
-	requireReadable(t, storage.Log, prepares)
-	knownbug.ExpectFailure(t, checkFifthReleaseRefusesSharedSequences(t, storage.Log, fileSystem))
 }

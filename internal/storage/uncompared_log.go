@@ -10,7 +10,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
@@ -55,17 +54,15 @@ func (l *Log) findUncomparedLogs() (headOps []uint64, err error) {
 }
 
 // KeepUncomparedLog durably keeps the log, the latest checkpoint and the metadata, unless it has done so at this head.
-// No checkpoint may be written meanwhile. After an error it has kept nothing. committedRules is that of the last
-// committed op. Before RulesVersion5 the segments are copied, because release 0.5 may still run on the directory, and
-// it overwrites a retired segment file under all its names.
-func (s *Storage) KeepUncomparedLog(committedRules wire.RulesVersion) (headOp uint64, err error) {
+// No checkpoint may be written meanwhile. After an error it has kept nothing.
+func (s *Storage) KeepUncomparedLog() (headOp uint64, err error) {
 	headOp = s.Log.GetHead().Op
 	if keptOps, err := s.FindUncomparedLogs(); err != nil || slices.Contains(keptOps, headOp) {
 		return headOp, cmp.Or(err, s.fileSystem.SyncDirectory())
 	}
 	prefix := GetUncomparedPrefix(headOp)
 	if _, err = s.removeFilesWithPrefix(prefix); err == nil {
-		err = s.copyDirectory(prefix, committedRules.GetLogPart() >= wire.RulesVersion5)
+		err = s.copyDirectory(prefix)
 	}
 	if err != nil {
 		_, removalErr := s.removeFilesWithPrefix(prefix)
@@ -84,11 +81,11 @@ func (s *Storage) removeFilesWithPrefix(prefix string) (removedCount int, err er
 	return removedCount, err
 }
 
-func (s *Storage) copyDirectory(prefix string, allowsLinks bool) error {
+func (s *Storage) copyDirectory(prefix string) error {
 	numbers := s.Log.getSegmentNumbers()
 	for index, number := range numbers {
 		// The log shortens its newest file when it starts another, which the kept extent would take for damage.
-		if err := s.keepSegment(number, prefix, allowsLinks && index < len(numbers)-1); err != nil {
+		if err := s.keepSegment(number, prefix, index < len(numbers)-1); err != nil {
 			return err
 		}
 	}

@@ -22,7 +22,7 @@ func TestUncomparedLogSharesItsSegmentsAndSurvivesTheirRecycling(t *testing.T) {
 	appendEach(t, storage, prepares)
 	_, err = writeCheckpoint(storage, prepares[4].PrepareHeader, chunks)
 	require.NoError(t, err)
-	headOp, err := storage.KeepUncomparedLog(wire.RulesVersion5)
+	headOp, err := storage.KeepUncomparedLog()
 	require.NoError(t, err)
 	firstName := getSegmentName(storage.Log.getSegmentNumbers()[0])
 	if linkCount, err := fileSystem.CountLinks(firstName); linkCount != 2 {
@@ -62,22 +62,10 @@ func TestUncomparedLogSharesItsSegmentsAndSurvivesTheirRecycling(t *testing.T) {
 
 func TestUncomparedLogWithoutACheckpointHasAChunkFile(t *testing.T) {
 	fileSystem, storage, _ := createLog(t, 1, 5)
-	headOp, err := storage.KeepUncomparedLog(wire.RulesVersion5)
+	headOp, err := storage.KeepUncomparedLog()
 	require.NoError(t, err)
 	_, err = vfs.GetFileSize(fileSystem, GetUncomparedPrefix(headOp)+chunkFileName) // Verify needs it.
 	require.NoError(t, err)
-}
-
-func TestUncomparedLogSharesNoSegmentWhileARevertIsPossible(t *testing.T) {
-	fileSystem, storage, _ := createLog(t, 1, 100)
-	_, err := storage.KeepUncomparedLog(wire.RulesVersion4.SetApplicationPart(1))
-	require.NoError(t, err)
-	for _, number := range storage.Log.getSegmentNumbers() {
-		name := GetUncomparedPrefix(100) + getSegmentName(number)
-		if linkCount, err := fileSystem.CountLinks(name); linkCount != 1 {
-			t.Errorf("%s has %d links and the error %v, expected 1 link", name, linkCount, err)
-		}
-	}
 }
 
 // The kept extent has the size of that file, so a shorter one would count as damaged.
@@ -85,7 +73,7 @@ func TestUncomparedLogKeepsTheSizeOfItsNewestSegment(t *testing.T) {
 	fileSystem := vfs.NewMemoryFileSystem(testBlockSize, 1)
 	storage := openStorage(t, fileSystem, Options{RetentionBytes: 1 << 30, SegmentSize: 1 << 20})
 	appendEach(t, storage, buildChain(newRandom(1), wire.PrepareHeader{}, 1, 5))
-	headOp, err := storage.KeepUncomparedLog(wire.RulesVersion5)
+	headOp, err := storage.KeepUncomparedLog()
 	require.NoError(t, err)
 	name := getSegmentName(slices.Max(storage.Log.getSegmentNumbers()))
 	getSize := func(name string) int64 {

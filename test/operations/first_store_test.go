@@ -95,25 +95,3 @@ func TestFirstStoreGivesUpRecycledOpsOnceEveryReplicaAnswers(t *testing.T) {
 	d.waitForArchiveStatusText("Accepted loss: 1-")
 	d.waitForArchiveStatusText("Missing ops: none")
 }
-
-// Version 0.5 cannot list its archive for a peer, which is no silence if it has none.
-func TestFirstStoreDoesNotBlockTheRollingUpgradeFromTheFifthRelease(t *testing.T) {
-	t.Parallel()
-	d := deployReleasedCluster(t, fifthReleaseCommit, 3, 0, "retention_bytes=1MiB")
-	d.newSeatCycler().cycleUntil(func() bool {
-		for _, node := range d.getStatus().Replicas {
-			if node.Status == nil || !node.Status.Replica.HasRecycledLog || node.Status.Replica.OldestOp <= 100 {
-				return false
-			}
-		}
-		return true
-	})
-	id := config.NewReplicaID(0)
-	d.terminateNode(id)
-	uninstallRelease(t, d.directory)
-	uninstallRelease(t, d.machines[id].directory)
-	d.editMachineFile(id, `(?m)^retention_bytes`, getArchiveStoresSetting(t.TempDir())+"\n$0")
-	d.startNode(id)
-	d.waitForArchiveStatusText("Accepted loss: 1-")
-	d.waitUntilHealthy()
-}

@@ -1,14 +1,11 @@
 package operations_test
 
 import (
-	"context"
 	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/palomar-seats/packlog/client"
-	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -68,27 +65,4 @@ func TestCheckoutIsRedeliveredWithAnotherCredentialOfItsChannel(t *testing.T) {
 		d.callHTTP(200, name, "POST /v1/operations/confirm_reservation", `{"reservation_id":"`+order.String()+`"}`)
 		requireText(t, d.callHTTP(200, name, "GET /v1/reservations/"+order.String(), ""), "sold")
 	}
-}
-
-func TestKioskIsRefusedUntilTheReplicasEnforceItsScope(t *testing.T) {
-	t.Parallel()
-	d, gateway := deployReleasedCluster(t, fourthReleaseCommit, 3, 1), config.NewGatewayID(0)
-	d.createSeats()
-	seats, order := reservation.Seats{Show: 1, Quantity: 1}, reservation.NewID()
-	d.holdSeat(0, "--reservation", order.String())
-	d.killNode(gateway)
-	uninstallRelease(t, d.machines[gateway].directory)
-	uninstallRelease(t, d.directory)
-	d.requireRefusalFromStart(gateway, map[string][]string{})
-	d.runCommand(0, "credentials", "add", "kiosk", "--reservations", "own")
-	requireText(t, d.callHTTP(503, "kiosk", firstSeatPath, ""), "rules version 4")
-	kioskConfig := d.getClientConfig("kiosk")
-	kioskConfig.Addresses, kioskConfig.DisableStandby = []string{d.cluster.Gateways[0].ClientAddress}, true
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-	defer cancel()
-	if kiosk, err := client.Connect(ctx, kioskConfig); err == nil {
-		_, _ = kiosk.Apply(ctx, reservation.NewRelease(seats, order))
-		_ = kiosk.Shutdown(ctx)
-	}
-	requireText(t, d.callHTTP(200, "sales", firstSeatPath, ""), order.String())
 }

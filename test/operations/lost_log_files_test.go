@@ -105,12 +105,8 @@ func TestUpgradeFillsTheGapThatTheFifthReleaseHasLeftInALog(t *testing.T) {
 	require.NoError(t, os.Remove(path))
 	d.startAndWaitUntilVerified(damagedID)
 	d.waitForStatusText(2, "lacks unarchived events")
-	uninstallRelease(t, d.directory)
-	for _, id := range d.cluster.GetNodeIDs() {
-		d.terminateNode(id)
-		uninstallRelease(t, d.machines[id].directory)
-		d.startAndWaitUntilVerified(id)
-	}
+	d.terminateEveryNode()
+	d.upgradeStoppedCluster()
 	d.waitForWholeLogs()
 	d.terminateEveryNode()
 	d.runCommand(0, "verify", d.getDataDirectory(damagedID))

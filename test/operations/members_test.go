@@ -194,23 +194,3 @@ func TestAllVotersAreReplacedAndRestored(t *testing.T) {
 	d.requireVoters(10, 11, 15)
 	load.verifySeats()
 }
-
-func TestMembersChangeOnlyAfterTheUpgrade(t *testing.T) {
-	t.Parallel()
-	d := deployReleasedCluster(t, fourthReleaseCommit, 3, 0)
-	load := d.startLoad()
-	d.compareStateHashes()
-	uninstallRelease(t, d.directory)
-	for _, id := range d.cluster.GetNodeIDs() {
-		requireText(t, d.runCommand(1, "member", "add", allocateHost()), "upgrade and start every replica")
-		d.terminateNode(id)
-		uninstallRelease(t, d.machines[id].directory)
-		d.startNode(id)
-		d.waitUntilHealthy()
-	}
-	d.waitForRulesVersion(wire.LatestRulesVersion)
-	d.changeMembers("promote", d.addLearner().String(), "--demote", "replica-0")
-	d.requireVoters(1, 2, 3)
-	load.waitForProgress()
-	load.stopAndVerify()
-}

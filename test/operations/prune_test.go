@@ -89,25 +89,6 @@ func TestPruneCommitsItsFirstOpOnlyForTheClustersArchive(t *testing.T) {
 	requireText(t, d.runCommand(0, "archive", "status", "--json"), fmt.Sprintf(`"first_op":%d,`, checkpointOp+1))
 }
 
-func TestPruneIsRefusedWithoutACatalog(t *testing.T) {
-	t.Parallel()
-	archive, backupPath := t.TempDir(), filepath.Join(t.TempDir(), "events.packlog")
-	d := deployReleasedCluster(t, fourthReleaseCommit, 3, 0, eventLogFlag, "archive_directory="+archive)
-	d.appendTextEvent("kept")
-	d.runCommand(0, "backup", backupPath)
-	uninstallRelease(t, d.directory)
-	for _, id := range d.getReplicaIDs()[1:] {
-		d.terminateNode(id)
-		uninstallRelease(t, d.machines[id].directory)
-		d.startNode(id)
-		d.waitUntilHealthy()
-	}
-	if d.waitForPrimary()[0].Index == 0 {
-		d.runCommand(0, "transfer-primary")
-	}
-	requireText(t, d.runCommand(1, "prune-archive", backupPath, archive), "finish the upgrade")
-}
-
 func TestMovedArchiveIsRetiredByAPruneOfTheNewStore(t *testing.T) {
 	t.Parallel()
 	first, second, backupPath := t.TempDir(), t.TempDir(), filepath.Join(t.TempDir(), "events.packlog")

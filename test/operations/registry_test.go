@@ -90,7 +90,7 @@ func TestRevocationReachesEveryNodeWithoutAMajorityOrCopies(t *testing.T) {
 
 func TestRegistryChangesDuringARollingUpgrade(t *testing.T) {
 	t.Parallel()
-	d := deployReleasedCluster(t, fourthReleaseCommit, 3, 0)
+	d := deployReleasedCluster(t, sixthReleaseCommit, 3, 0)
 	ids := d.cluster.GetNodeIDs()
 	revokedHeader, expiringHeader := d.getBearerHeader("consumer"), d.getBearerHeader("monitor")
 	upgradeNode := func(id config.NodeID) {
@@ -100,11 +100,9 @@ func TestRegistryChangesDuringARollingUpgrade(t *testing.T) {
 	}
 	uninstallRelease(t, d.directory)
 	upgradeNode(ids[0])
-	requireText(t, d.runCommand(0, "credentials", "revoke", "consumer"), "replica-1 runs a version before 0.5. Copy")
+	requireText(t, d.runCommand(0, "credentials", "revoke", "consumer"), "in effect on 3 of 3 nodes")
 	d.runCommand(0, "credentials", "set", "monitor", "--expires", "24h")
-	d.copyFiles(ids[1:]...)
 	d.waitForStatusCode(http.StatusUnauthorized, revokedHeader, ids...)
-	d.waitForStatusCode(http.StatusUnauthorized, expiringHeader, ids[1:]...)
 	waitUntil(t, func() error {
 		if problems := strings.Join(d.getStatus().Problems, " "); strings.Contains(problems, "registry") {
 			return errors.New(problems)
@@ -112,6 +110,6 @@ func TestRegistryChangesDuringARollingUpgrade(t *testing.T) {
 		return nil
 	})
 	upgradeNode(ids[1])
-	d.waitForStatusCode(http.StatusOK, expiringHeader, ids[:2]...)
+	d.waitForStatusCode(http.StatusOK, expiringHeader, ids...)
 	d.connectClient("sales")
 }

@@ -28,21 +28,6 @@ type rollingUpgrade struct {
 	httpLoad *httpLoad
 }
 
-// rollingReleaseRules has the rules version of each release that upgrades by rolling, by its commit.
-var rollingReleaseRules = map[string]wire.RulesVersion{
-	fourthReleaseCommit: wire.RulesVersion3, fifthReleaseCommit: wire.RulesVersion4,
-}
-
-func runWithEachRollingRelease(t *testing.T, test func(t *testing.T, commit string)) {
-	t.Parallel()
-	for commit := range rollingReleaseRules {
-		t.Run(commit, func(t *testing.T) {
-			t.Parallel()
-			test(t, commit)
-		})
-	}
-}
-
 // restartNode calls whileStopped between the node's graceful stop and its start.
 func (u rollingUpgrade) restartNode(id config.NodeID, whileStopped func(t *testing.T, directory string)) {
 	u.t.Logf("restarting %s", id)
@@ -137,31 +122,36 @@ func (u rollingUpgrade) waitForTwoLogCopies() {
 	u.t.Fatalf("fewer than two replicas have recycled their logs after %d rounds of the load", maxRoundCount)
 }
 
+func installSixthRelease(t *testing.T, directory string) {
+	installRelease(t, directory, sixthReleaseCommit)
+}
+
 // upgradeReplica also tests the mixed cluster. upgradedCount includes this replica.
-func (u rollingUpgrade) upgradeReplica(id config.NodeID, upgradedCount int, lastID config.NodeID, commit string) {
+func (u rollingUpgrade) upgradeReplica(id config.NodeID, upgradedCount int, lastID config.NodeID) {
 	u.restartNode(id, uninstallRelease)
 	switch upgradedCount {
 	case 1:
 		u.replaceDisk(id) // Both donors run the release.
 		u.rotatePrimary()
 		// The release must open what this build has written.
-		u.restartNode(id, func(t *testing.T, directory string) { installRelease(t, directory, commit) })
+		u.restartNode(id, installSixthRelease)
 		u.restartNode(id, uninstallRelease)
 	case 2:
 		u.waitForTwoLogCopies()
 		u.replaceDisk(lastID) // Both donors run this build.
 		u.rotatePrimary()
-		u.waitForRulesVersion(rollingReleaseRules[commit])
+		// A member that is merely absent holds the new rules back too, so the others can still be reverted.
+		u.restartNode(lastID, func(*testing.T, string) {})
+		u.restartNode(id, installSixthRelease)
+		u.restartNode(id, uninstallRelease)
+		u.waitForRulesVersion(wire.RulesVersion5)
 	default:
 		u.waitForRulesVersion(wire.LatestRulesVersion)
 	}
 }
 
 func TestRollingUpgradeFailsNoRequest(t *testing.T) {
-	runWithEachRollingRelease(t, testRollingUpgradeFailsNoRequest)
-}
-
-func testRollingUpgradeFailsNoRequest(t *testing.T, commit string) {
+	t.Parallel()
 	r, g := config.NewReplicaID, config.NewGatewayID
 	for replication, order := range map[string][]config.NodeID{
 		"star":    {r(0), r(1), r(2), g(0), g(1)},
@@ -169,9 +159,9 @@ func testRollingUpgradeFailsNoRequest(t *testing.T, commit string) {
 	} {
 		t.Run(replication, func(t *testing.T) {
 			t.Parallel()
-			d := deployReleasedCluster(t, commit, 3, 2, frequentCheckpoints,
+			d := deployReleasedCluster(t, sixthReleaseCommit, 3, 2, frequentCheckpoints,
 				"replica.replication="+replication)
-			waitForSales, stopReleaseClient := d.startFeedConsumer(), d.startReleaseClient(commit)
+			waitForSales, stopReleaseClient := d.startFeedConsumer(), d.startReleaseClient(sixthReleaseCommit)
 			u := rollingUpgrade{d, d.startLoad(), d.startHTTPLoad()}
 			upgradedCount := 0
 			for index, id := range order {
@@ -182,7 +172,7 @@ func testRollingUpgradeFailsNoRequest(t *testing.T, commit string) {
 					u.restartNode(id, uninstallRelease)
 				} else {
 					upgradedCount++
-					u.upgradeReplica(id, upgradedCount, r(2), commit)
+					u.upgradeReplica(id, upgradedCount, r(2))
 				}
 			}
 			stopReleaseClient()
@@ -194,13 +184,10 @@ func testRollingUpgradeFailsNoRequest(t *testing.T, commit string) {
 }
 
 func TestRollingUpgradeKeepsTheBackupAndTheArchive(t *testing.T) {
-	runWithEachRollingRelease(t, testRollingUpgradeKeepsTheBackupAndTheArchive)
-}
-
-func testRollingUpgradeKeepsTheBackupAndTheArchive(t *testing.T, commit string) {
+	t.Parallel()
 	backupPath := filepath.Join(t.TempDir(), "backup.packlog")
-	d := deployReleasedCluster(t, commit, 3, 0, frequentCheckpoints, "archive_directory="+t.TempDir())
-	waitForSales, stopReleaseClient := d.startFeedConsumer(), d.startReleaseClient(commit)
+	d := deployReleasedCluster(t, sixthReleaseCommit, 3, 0, frequentCheckpoints, "archive_directory="+t.TempDir())
+	waitForSales, stopReleaseClient := d.startFeedConsumer(), d.startReleaseClient(sixthReleaseCommit)
 	u := rollingUpgrade{d, d.startLoad(), d.startHTTPLoad()}
 	u.waitForProgress()
 	d.runCommand(0, "backup", backupPath)
@@ -217,11 +204,8 @@ func testRollingUpgradeKeepsTheBackupAndTheArchive(t *testing.T, commit string) 
 }
 
 func TestRollingUpgradeOfAnEventLogLosesNoEvent(t *testing.T) {
-	runWithEachRollingRelease(t, testRollingUpgradeOfAnEventLogLosesNoEvent)
-}
-
-func testRollingUpgradeOfAnEventLogLosesNoEvent(t *testing.T, commit string) {
-	d := deployReleasedCluster(t, commit, 3, 0, eventLogFlag, "retention_bytes=1MiB",
+	t.Parallel()
+	d := deployReleasedCluster(t, sixthReleaseCommit, 3, 0, eventLogFlag, "retention_bytes=1MiB",
 		"archive_directory="+t.TempDir())
 	readFollowerOutput, load := d.startTail(), d.startAppendLoad()
 	// The operator's machine keeps the release, so its client appends and consumes throughout.
@@ -245,12 +229,6 @@ func testRollingUpgradeOfAnEventLogLosesNoEvent(t *testing.T, commit string) {
 		appendWithBothVersions("with " + id.String())
 	}
 	d.waitForRulesVersion(wire.LatestRulesVersion)
-	waitUntil(t, func() error { // Each gateway learns the rules version from the primary.
-		if entries := d.readEventLog(logclient.Offset{}); entries[len(entries)-1].Credential != "sales" {
-			return fmt.Errorf("the last of %d events does not name the credential sales", len(entries))
-		}
-		return nil
-	})
 	appendWithBothVersions("with the new rules")
 	load.stopClients()
 
@@ -269,12 +247,30 @@ func testRollingUpgradeOfAnEventLogLosesNoEvent(t *testing.T, commit string) {
 	})
 	uninstallRelease(t, d.directory)
 	d.waitUntilHealthy()
-	output := d.runCommand(0, "tail")
-	if commit == fourthReleaseCommit {
-		// That tail prints no credential, and only the events since rules version 4 have one.
-		requireText(t, output, `Z","text":"without replica-0"`)
-		output = strings.NewReplacer(`"credential":"admin",`, "", `"credential":"sales",`, "").Replace(output)
-	}
-	requireSameOutput(t, output, expectedOutput)
+	requireSameOutput(t, d.runCommand(0, "tail"), expectedOutput)
 	d.compareStateHashes()
+}
+
+// The log has rules version 4, because replica 2 still runs 0.5.
+func TestRollingUpgradeFinishesThatFromTheFifthRelease(t *testing.T) {
+	t.Parallel()
+	requireReleaseBuild(t, sixthReleaseCommit)
+	d := deployReleasedCluster(t, fifthReleaseCommit, 3, 0)
+	u, ids := rollingUpgrade{d, d.startLoad(), d.startHTTPLoad()}, d.cluster.GetNodeIDs()
+	for _, id := range ids[:2] {
+		u.restartNode(id, func(t *testing.T, directory string) {
+			uninstallRelease(t, directory)
+			installSixthRelease(t, directory)
+		})
+	}
+	d.waitForRulesVersion(wire.RulesVersion4)
+	uninstallRelease(t, d.directory)
+	d.waitForStatusText(exitCodeDegraded, "replica-2 runs packlog 0.5")
+	for _, id := range slices.Backward(ids) { // The replica of 0.5 is first.
+		u.restartNode(id, uninstallRelease)
+	}
+	d.waitForRulesVersion(wire.LatestRulesVersion)
+	d.compareStateHashes()
+	u.httpLoad.stopAndVerify()
+	u.load.stopAndVerify()
 }

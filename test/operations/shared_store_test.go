@@ -62,7 +62,7 @@ func TestSharedStoreKeepsEverySaleAfterItsUploaderIsKilled(t *testing.T) {
 }
 
 // The steps are those of docs/guide/archive.md.
-func TestEventLogOfThePreviousReleaseMigratesToASharedStore(t *testing.T) {
+func TestEventLogOfTheFourthReleaseMigratesToASharedStore(t *testing.T) {
 	t.Parallel()
 	oldArchive, store := filepath.Join(t.TempDir(), "old"), t.TempDir()
 	backupPath := filepath.Join(t.TempDir(), "events.packlog")
@@ -74,26 +74,22 @@ func TestEventLogOfThePreviousReleaseMigratesToASharedStore(t *testing.T) {
 	}
 	load.stopClients()
 	d.runCommand(0, "backup", backupPath)
-	restartReplicas := func(whileStopped func(*testing.T, string)) {
-		for _, id := range d.cluster.GetNodeIDs() {
-			d.terminateNode(id)
-			whileStopped(t, d.machines[id].directory)
-			d.startNode(id)
-			d.waitUntilHealthy()
-			d.appendTextEvent("after " + id.String())
-		}
-	}
-	restartReplicas(uninstallRelease)
-	uninstallRelease(t, d.directory)
+	d.terminateEveryNode()
+	d.upgradeStoppedCluster()
 	d.waitForRulesVersion(wire.LatestRulesVersion)
 	content, err := os.ReadFile(d.getConfigPath())
 	require.NoError(t, err)
 	content = regexp.MustCompile(`(?m)^archive_directory.*`).ReplaceAll(content, []byte(getArchiveStoresSetting(store)))
 	require.NoError(t, os.WriteFile(d.getConfigPath(), content, 0o600))
 	d.copyFiles(d.cluster.GetNodeIDs()...)
-	restartReplicas(func(*testing.T, string) {})
+	for _, id := range d.cluster.GetNodeIDs() {
+		d.terminateNode(id)
+		d.startNode(id)
+		d.waitUntilHealthy()
+		d.appendTextEvent("after " + id.String())
+	}
 	expected := d.readEventLog(logclient.Offset{})
-	load.requireWholeLog(expected[:len(expected)-2*len(d.cluster.Replicas)])
+	load.requireWholeLog(expected[:len(expected)-len(d.cluster.Replicas)])
 
 	unmountedStore := getArchiveStoresSetting(t.TempDir())
 	requireText(t, d.runCommand(1, "archive", "import", oldArchive, "--set", unmountedStore), "mount its volume")

@@ -22,6 +22,16 @@ func TestKilledClusterOfTheThirdReleaseUpgradesAndRestores(t *testing.T) {
 	testUpgradeAfterKill(t, thirdReleaseCommit)
 }
 
+func TestKilledClusterOfTheFourthReleaseUpgradesAndRestores(t *testing.T) {
+	t.Parallel()
+	testUpgradeAfterKill(t, fourthReleaseCommit)
+}
+
+func TestKilledClusterOfTheFifthReleaseUpgradesAndRestores(t *testing.T) {
+	t.Parallel()
+	testUpgradeAfterKill(t, fifthReleaseCommit)
+}
+
 // createReleaseBackup runs the backup command of commit. That of secondReleaseCommit does not wait through a view
 // change, so it is repeated if it fails while the view changes. Any other failure ends the test.
 func (d *deployment) createReleaseBackup(commit, path string) {
@@ -96,7 +106,9 @@ func (d *deployment) requireRestoredSales(backupPath string, load *load, httpLoa
 
 func TestReplicaOfAnOlderReleaseIsRefusedUntilItsUpgrade(t *testing.T) {
 	t.Parallel()
-	for version, commit := range map[string]string{"0.2": secondReleaseCommit, "0.3": thirdReleaseCommit} {
+	for version, commit := range map[string]string{
+		"0.4 or earlier": fourthReleaseCommit, "0.5": fifthReleaseCommit,
+	} {
 		t.Run(version, func(t *testing.T) {
 			d := deployReleasedCluster(t, commit, 3, 0)
 			httpLoad, ids := d.startHTTPLoad(), d.cluster.GetNodeIDs()

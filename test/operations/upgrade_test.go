@@ -312,14 +312,14 @@ func TestBackupAndArchiveOfTheFirstReleaseRestore(t *testing.T) {
 
 func TestClientsOfThePreviousReleaseWorkThroughAFailover(t *testing.T) {
 	t.Parallel()
-	requireReleaseBuild(t, fourthReleaseCommit)
+	requireReleaseBuild(t, sixthReleaseCommit)
 	d := deployCluster(t, 3, 0)
 	// The consumer is that release's "packlog tail".
 	linkPath := filepath.Join(d.directory, releaseLinkName)
-	require.NoError(t, os.Symlink(getReleaseBuildPath(fourthReleaseCommit, "packlog"), linkPath))
+	require.NoError(t, os.Symlink(getReleaseBuildPath(sixthReleaseCommit, "packlog"), linkPath))
 	waitForSales := d.startFeedConsumer()
 	uninstallRelease(t, d.directory)
-	stopReleaseClient, httpLoad := d.startReleaseClient(fourthReleaseCommit), d.startHTTPLoad()
+	stopReleaseClient, httpLoad := d.startReleaseClient(sixthReleaseCommit), d.startHTTPLoad()
 	httpLoad.waitForProgress()
 
 	primary := d.waitForPrimary()[0]

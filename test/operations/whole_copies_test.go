@@ -135,7 +135,7 @@ func TestEveryEventSurvivesTheReplacementOfEachSharedStore(t *testing.T) {
 	d.requireStoreHasEvents(bucket, len(entries))
 }
 
-func TestRollingUpgradeFillsTheStoreThatTheReleaseLeftIncomplete(t *testing.T) {
+func TestUpgradeFillsTheStoreThatTheFifthReleaseLeftIncomplete(t *testing.T) {
 	t.Parallel()
 	d := deployReleasedCluster(t, fifthReleaseCommit, 3, 0, eventLogFlag, "retention_bytes=1MiB",
 		getArchiveStoresSetting(machineStore))
@@ -143,13 +143,8 @@ func TestRollingUpgradeFillsTheStoreThatTheReleaseLeftIncomplete(t *testing.T) {
 	d.restartWithEmptyDisk(replaced, d.getMachineStore(replaced))
 	d.runCommand(0, "archive", "remove", machineStore)
 	d.waitUntilHealthy()
-	uninstallRelease(t, d.directory)
-	for _, id := range d.cluster.GetNodeIDs() {
-		d.terminateNode(id)
-		uninstallRelease(t, d.machines[id].directory)
-		d.startNode(id)
-		d.waitUntilHealthy()
-	}
+	d.terminateEveryNode()
+	d.upgradeStoppedCluster()
 	d.waitForRulesVersion(wire.LatestRulesVersion)
 	d.waitUntilHealthy()
 	d.requireStoreHasEvents(d.getMachineStore(replaced), load.getEventCount())

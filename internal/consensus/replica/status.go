@@ -8,7 +8,6 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/statestore"
 )
 
@@ -86,8 +85,6 @@ type Status struct {
 	KeepsUnarchivedOps bool `json:"keeps_unarchived_ops,omitzero"`
 	// OldestReplayableOp is the first op of the log that follows a checkpoint in the data directory, or 1.
 	OldestReplayableOp uint64 `json:"oldest_replayable_op"`
-	// LegacyArchiveRanges are the ops in the archive of a replica of version 0.4. No later version sets them.
-	LegacyArchiveRanges []catalog.OpRange `json:"archive_ranges,omitempty"`
 	// ReadError is the current failure to read an op or a checkpoint chunk that a peer needs.
 	ReadError string `json:"read_error,omitempty"`
 	// UncomparedLogOps has the head of each log that was too old to compare, and whose files are kept.

@@ -32,11 +32,10 @@ type uncomparedLogs struct {
 func (t *stateTransfer) keepUncomparedLog(done func()) {
 	logs := &t.uncompared
 	t.attempt.isKeepingFiles = true
-	committedRules := t.protocol.GetCommittedHeader().RulesVersion
 	var headOp uint64
 	var headOps []uint64
 	t.runJob(func() (err error) {
-		if headOp, err = logs.directory.KeepUncomparedLog(committedRules); err == nil {
+		if headOp, err = logs.directory.KeepUncomparedLog(); err == nil {
 			headOps, err = logs.directory.FindUncomparedLogs()
 		}
 		if err != nil {

@@ -377,19 +377,6 @@ func TestFounderOfAnEventLogDoesNotWaitForTheLogOfAnAbsentReplica(t *testing.T) 
 	}
 }
 
-func TestForkStartsRulesVersion4WithoutTheAbsentReplica(t *testing.T) {
-	c := newEmptyCluster(t, 3)
-	c.nodes[2].Limits.RulesVersions.Max = wire.RulesVersion3
-	c.waitUntil("the bootstrap", func() bool { return c.nodes[0].Bootstrap() == nil })
-	last := c.waitForPrimary().prepare()
-	c.nodes[2].kill()
-	c.nodes[0].reboot(c.nodes[0].disk)
-	c.forceQuorum()
-	if first := c.waitForPrimary().GetPrepare(last.Op + 1); first.RulesVersion != wire.RulesVersion4 {
-		t.Fatalf("the fork begins with rules version %v after %v, expected 4", first.RulesVersion, last.RulesVersion)
-	}
-}
-
 // Version 0.4 joins a history without its record.
 func TestReplicaWithoutTheForkRecordLearnsIt(t *testing.T) {
 	c, parentID, _ := newRebootedMajority(t)

@@ -7,7 +7,7 @@ import (
 )
 
 func TestHistoryBeginsWithTheRulesThatAllReplicasHadAtTheBootstrap(t *testing.T) {
-	for _, expected := range []wire.RulesVersion{wire.RulesVersion3, wire.LatestRulesVersion} {
+	for _, expected := range []wire.RulesVersion{wire.RulesVersion5, wire.LatestRulesVersion} {
 		c := newEmptyCluster(t, 3)
 		c.nodes[2].Limits.RulesVersions.Max = expected
 		c.waitUntil("the bootstrap", func() bool { return c.nodes[0].Bootstrap() == nil })

@@ -11,7 +11,6 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/consensus/replica"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 )
@@ -32,22 +31,10 @@ type ArchivePeer struct {
 func (p ArchivePeer) ListArchivedLog(ctx context.Context) (index changestream.ArchiveIndex, err error) {
 	ctx, cancel := context.WithTimeout(ctx, peerListingTimeout)
 	defer cancel()
-	status, err := p.Client.GetStatus(ctx, p.NodeID)
-	if err == nil {
+	if _, err = p.Client.GetStatus(ctx, p.NodeID); err == nil {
 		err = p.Client.Call(ctx, p.NodeID, http.MethodGet, changestream.ArchiveIndexPath, &index)
-		// Version 0.5 lacks the route. Only its status can show that it has nothing to list.
-		refusal, isRefusal := errors.AsType[*RefusalError](err)
-		if isRefusal && refusal.StatusCode == http.StatusNotFound && isRecyclingWithoutArchive(status.Replica) {
-			index.HistoryID, index.HasRecycled, err = status.Replica.HistoryID, status.Replica.HasRecycledLog, nil
-		}
 	}
 	return index, err
-}
-
-// isRecyclingWithoutArchive reports whether status shows no sign of a store, and a log that waits for none.
-func isRecyclingWithoutArchive(status *replica.Status) bool {
-	return status != nil && !status.KeepsUnarchivedOps && status.ArchivedOp == 0 && status.ArchiveError == "" &&
-		status.ArchiveLagSeconds == 0
 }
 
 // ReadArchivedObject is objectstore.Store.ReadObject for the store at storeURL.

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
 
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
 	"github.com/palomar-seats/packlog/internal/execution/system"
@@ -102,9 +101,6 @@ func (c *Client) FindMissingRanges(ctx context.Context) ([]catalog.OpRange, erro
 		if err != nil {
 			return nil, err
 		}
-		if status.Replica != nil && !reportsMissingRanges(status.Replica) {
-			return nil, fmt.Errorf("%s does not report which ops it lacks; upgrade it", config.NewReplicaID(index))
-		}
 		if status.Replica != nil && !status.Replica.Feed.IsArchiveUnlisted {
 			statuses = append(statuses, status.Replica)
 		} else if listingErr == nil {
@@ -138,43 +134,5 @@ func (s *ClusterStatus) checkMissingRanges(statuses []*replica.Status) {
 		s.addProblem("No replica's archive or kept log holds %s, or the checkpoint before them. Put their files back "+
 			"or attach their store. If they are gone for good, take a new backup and see 'packlog archive --help'.",
 			missing[0])
-		return
 	}
-	// A replica of version 0.4 reports only what it has.
-	var legacyRanges []catalog.OpRange
-	upgraded := slices.DeleteFunc(slices.Clone(statuses), func(status *replica.Status) bool {
-		isLegacy := status != nil && !reportsMissingRanges(status)
-		if isLegacy {
-			legacyRanges = append(legacyRanges, getLegacyRanges(status)...)
-		}
-		return isLegacy
-	})
-	missing := findMissingRanges(upgraded)
-	if lost := catalog.SubtractOpRanges(missing, catalog.MergeOpRanges(legacyRanges)); len(lost) > 0 {
-		text := fmt.Sprintf("No replica's archive or kept log holds %s. Put their files back or attach their store. "+
-			"If they are gone for good, finish the upgrade with 'packlog status --allow-missing-ops', and then see "+
-			"'packlog archive --help'.", lost[0])
-		if s.allowsMissingOps {
-			s.Notices = append(s.Notices, text)
-		} else {
-			s.addProblem("%s", text)
-		}
-	} else if len(missing) > 0 {
-		s.Notices = append(s.Notices, fmt.Sprintf("No upgraded replica's archive or kept log holds %s, so their reads "+
-			"from 'oldest' fail. A replica of version 0.4 has those ops: keep every data directory and archive, and "+
-			"finish the upgrade.", missing[0]))
-	}
-}
-
-// getLegacyRanges returns the ops that a replica of version 0.4 reports in its archive or its log.
-func getLegacyRanges(status *replica.Status) []catalog.OpRange {
-	logRange := catalog.OpRange{FirstOp: status.OldestReplayableOp, LastOp: status.HeadOp}
-	if logRange.FirstOp == 0 || logRange.FirstOp > logRange.LastOp {
-		return status.LegacyArchiveRanges
-	}
-	return append(slices.Clip(status.LegacyArchiveRanges), logRange)
-}
-
-func reportsMissingRanges(status *replica.Status) bool {
-	return status.MaxRulesVersion.GetLogPart() >= wire.RulesVersion4
 }

@@ -30,10 +30,6 @@ const (
 
 // Client calls the admin listeners of a cluster. It is safe for concurrent use.
 type Client struct {
-	// AllowsMissingOps makes missing ops a notice of the status while a replica runs version 0.4, where no command can
-	// accept their loss.
-	AllowsMissingOps bool
-
 	cluster    *config.Cluster
 	credential *credentials.Client
 	httpClient *http.Client

@@ -67,8 +67,6 @@ type ClusterStatus struct {
 	localRegistry *credentials.RegistryVersion
 	// recoveredID is config.Cluster.GetRecoveredHistoryID.
 	recoveredID wire.HistoryID
-	// allowsMissingOps is Client.AllowsMissingOps.
-	allowsMissingOps bool
 }
 
 // NodeReport is the status of one node, or the reason why there is none.
@@ -156,7 +154,7 @@ func (c *Client) fetchClusterStatus(ctx context.Context) *ClusterStatus {
 	replicaCount := len(c.GetReplicaIndexes())
 	status := &ClusterStatus{ClusterID: c.cluster.ClusterID, Time: time.Now(), Replicas: reports[:replicaCount],
 		Application: c.cluster.Application.String(),
-		Gateways:    reports[replicaCount:], allowsMissingOps: c.AllowsMissingOps}
+		Gateways:    reports[replicaCount:]}
 	for _, report := range c.fetchRegisteredReports(ctx, status.Replicas) {
 		// A registered gateway may leave at any time.
 		if report.Status == nil {
@@ -235,7 +233,7 @@ func (s *ClusterStatus) evaluate() {
 		s.addProblem("No majority of the replicas agrees on the state at op %d, so they answer no request. The log is "+
 			"intact: keep every data directory, start each stopped replica, and follow the runbook "+
 			"'No agreeing majority'.", disagreementOp)
-	} else if s.Primary != nil && !hasProgress && !s.lacksProbes() {
+	} else if s.Primary != nil && !hasProgress {
 		s.addProblem("%s has a majority, but no gateway receives results. It has applied op %d of %d. After a "+
 			"restart, wait for the replay; otherwise check its disk and its log.",
 			s.Primary, statuses[primaryIndex].AppliedOp, statuses[primaryIndex].HeadOp)
@@ -258,7 +256,7 @@ func (s *ClusterStatus) evaluate() {
 			voterCount-1, len(s.Membership.Voters)-1)
 	}
 	switch {
-	case s.Primary == nil && isAccessDenied, s.Primary != nil && s.lacksProbes():
+	case s.Primary == nil && isAccessDenied:
 		s.Health = HealthUnknown
 	case s.Primary == nil || !hasProgress:
 		s.Health = HealthUnavailable

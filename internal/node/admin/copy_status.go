@@ -8,7 +8,6 @@ import (
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
-	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 func hasRefillFailed(status *replica.Status) bool {
@@ -18,7 +17,7 @@ func hasRefillFailed(status *replica.Status) bool {
 }
 
 // checkCopies names each store of a replica, or its log if that must keep every op, unless it is known to be a whole
-// copy. Peers of version 0.5 supply no archived ops, so a problem would stop the upgrade that settles it.
+// copy.
 func (s *ClusterStatus) checkCopies(id config.NodeID, status *replica.Status) {
 	var texts []string
 	for _, store := range status.Feed.Stores {
@@ -41,9 +40,5 @@ func (s *ClusterStatus) checkCopies(id config.NodeID, status *replica.Status) {
 		texts = append(texts, fmt.Sprintf("The log of %s cannot replay %s, and fetches them from its peers. Keep "+
 			"every other data directory until it has finished.", id, missing[len(missing)-1]))
 	}
-	if status.RulesVersion.GetLogPart() < wire.RulesVersion5 {
-		s.Notices = append(s.Notices, texts...)
-	} else {
-		s.Problems = append(s.Problems, texts...)
-	}
+	s.Problems = append(s.Problems, texts...)
 }

@@ -7,12 +7,11 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
-	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
-func TestIncompleteCopyIsAProblemExceptDuringAnUpgrade(t *testing.T) {
+func TestIncompleteCopyIsAProblem(t *testing.T) {
 	missing := []catalog.OpRange{{FirstOp: 5, LastOp: 19}}
 	for expectedText, feed := range map[string]changestream.FeedStatus{
 		"/archive of replica-1 lacks ops 5 to 19": {
@@ -21,24 +20,16 @@ func TestIncompleteCopyIsAProblemExceptDuringAnUpgrade(t *testing.T) {
 		"replica-1 has yet to list":           {Stores: []changestream.StoreStatus{{IsUnlisted: true}}},
 		"replica-1 cannot replay ops 5 to 19": {MissingRanges: missing},
 	} {
-		for _, rulesVersion := range []wire.RulesVersion{wire.RulesVersion4, wire.RulesVersion5} {
-			var cluster ClusterStatus
-			for index := range 3 {
-				node := newHealthyNodeStatus(index)
-				node.Replica.RulesVersion, node.Replica.OldestReplayableOp = rulesVersion, 1
-				node.Replica.KeepsUnarchivedOps = true
-				cluster.Replicas = append(cluster.Replicas, NodeReport{Node: node.Node, Status: node})
-			}
-			cluster.Replicas[1].Status.Replica.Feed = feed
-			cluster.evaluate()
-			lines, expectedHealth := cluster.Problems, HealthDegraded
-			if rulesVersion == wire.RulesVersion4 {
-				lines, expectedHealth = cluster.Notices, HealthOK
-			}
-			if cluster.Health != expectedHealth || !strings.Contains(strings.Join(lines, "\n"), expectedText) {
-				t.Errorf("the problems are %q and the notices %q, expected %s and %q", cluster.Problems,
-					cluster.Notices, expectedHealth, expectedText)
-			}
+		var cluster ClusterStatus
+		for index := range 3 {
+			node := newHealthyNodeStatus(index)
+			node.Replica.OldestReplayableOp, node.Replica.KeepsUnarchivedOps = 1, true
+			cluster.Replicas = append(cluster.Replicas, NodeReport{Node: node.Node, Status: node})
+		}
+		cluster.Replicas[1].Status.Replica.Feed = feed
+		cluster.evaluate()
+		if cluster.Health != HealthDegraded || !strings.Contains(strings.Join(cluster.Problems, "\n"), expectedText) {
+			t.Errorf("health is %s with the problems %q, expected %q", cluster.Health, cluster.Problems, expectedText)
 		}
 	}
 }

@@ -43,11 +43,8 @@ func (c *Client) WaitForMembership(ctx context.Context) (primary config.NodeID, 
 		}
 		return err
 	})
-	switch {
-	case err != nil:
+	if err != nil {
 		return primary, replica.MembershipStatus{}, err
-	case status.Replica.RulesVersion.GetLogPart() < wire.RulesVersion4:
-		return primary, replica.MembershipStatus{}, system.ErrFormatNotStarted
 	}
 	return status.Node, status.Replica.Membership, nil
 }
@@ -157,8 +154,7 @@ func (s *ClusterStatus) checkListedMembers() {
 		}
 	}
 	for _, report := range slices.Concat(s.Replicas, s.Gateways) {
-		if status := report.Status; status != nil && status.ListedReplicaCount != 0 &&
-			status.ListedReplicaCount <= slices.Max(members) {
+		if status := report.Status; status != nil && status.ListedReplicaCount <= slices.Max(members) {
 			s.addProblem("The cluster file of %s lacks replica-%d. Copy the current one to it.", report.Node,
 				slices.Max(members))
 		}

@@ -3,7 +3,6 @@ package admin
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
 	"sync"
@@ -94,10 +93,4 @@ func (c *Client) syncConcurrently(
 	}
 	calls.Wait()
 	return failures
-}
-
-// LacksRegistryRoute reports whether err is the answer of a node of version 0.4 to an exchange.
-func LacksRegistryRoute(err error) bool {
-	refusal, isRefusal := errors.AsType[*RefusalError](err)
-	return isRefusal && refusal.StatusCode == http.StatusNotFound
 }

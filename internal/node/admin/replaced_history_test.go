@@ -32,17 +32,3 @@ func TestStatusDescribesTheLatestHistory(t *testing.T) {
 		}
 	}
 }
-
-func TestHealthIsUnknownIfNoReleaseHasAProbe(t *testing.T) {
-	status := &ClusterStatus{}
-	for index := range 3 {
-		node := newHealthyNodeStatus(index)
-		node.Release, node.Probe = "", nil
-		status.Replicas = append(status.Replicas, NodeReport{Node: node.Node, Status: node})
-	}
-	status.evaluate()
-	if problems := strings.Join(status.Problems, "\n"); status.Health != HealthUnknown ||
-		!strings.Contains(problems, "runs packlog 0.1") || strings.Contains(problems, "no gateway receives") {
-		t.Errorf("health is %s with problems %q, expected unknown because of the release", status.Health, problems)
-	}
-}

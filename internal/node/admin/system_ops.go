@@ -57,7 +57,7 @@ func parseSystemOpError(err error) error {
 		case http.StatusUnprocessableEntity:
 			reason := strings.TrimPrefix(refusal.Message, system.ErrRejected.Error()+": ")
 			err = fmt.Errorf("%w: %s", system.ErrRejected, reason)
-		case http.StatusPreconditionFailed, http.StatusNotFound: // A primary of version 0.4 lacks the route.
+		case http.StatusPreconditionFailed:
 			err = system.ErrFormatNotStarted
 		}
 	}

@@ -25,14 +25,3 @@ func (s *ClusterStatus) checkReleases() {
 		}
 	}
 }
-
-// lacksProbes reports whether every node that answers is too old to send a test write.
-func (s *ClusterStatus) lacksProbes() bool {
-	return !slices.ContainsFunc(slices.Concat(s.Replicas, s.Gateways), func(report NodeReport) bool {
-		if report.Status == nil {
-			return false
-		}
-		_, isSupported := report.Status.GetRelease()
-		return isSupported || report.Status.Probe != nil
-	})
-}

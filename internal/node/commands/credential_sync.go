@@ -81,7 +81,7 @@ func editRegistryWithOutputs(
 		fmt.Fprintf(output, "Warning: nodes refuse the credentials %v, because each has the ID of another. "+
 			"Revoke one of each pair, and add it again.\n", names)
 	}
-	syncErr := reportSync(nodeOutput, cluster, slices.Concat(ids, gatewayIDs), failures)
+	syncErr := reportSync(nodeOutput, slices.Concat(ids, gatewayIDs), failures)
 	if edit != nil && !editor.HasOutdatedTrustFiles() {
 		return syncErr
 	}
@@ -101,8 +101,8 @@ func editRegistryWithOutputs(
 }
 
 // reportSync prints failures, which has one element for each of ids.
-func reportSync(output io.Writer, cluster *config.Cluster, ids []config.NodeID, failures []error) error {
-	var currentCount, oldCount int
+func reportSync(output io.Writer, ids []config.NodeID, failures []error) error {
+	var currentCount int
 	for index, id := range ids {
 		switch err := failures[index]; {
 		case err == nil:
@@ -110,18 +110,11 @@ func reportSync(output io.Writer, cluster *config.Cluster, ids []config.NodeID, 
 		case errors.Is(err, errNotStored):
 			currentCount++
 			fmt.Fprintf(output, "  %v\n", err)
-		case admin.LacksRegistryRoute(err):
-			oldCount++
-			fmt.Fprintf(output, "  %s runs a version before 0.5. Copy %s to it. It then refuses each credential with "+
-				"a scope, and ignores limits.\n", id, credentials.GetRegistryPath(cluster.CredentialsDirectory))
 		default:
 			fmt.Fprintf(output, "  %s gets the registry once it reaches a replica that has it (%v).\n", id, err)
 		}
 	}
-	if oldCount > 0 && currentCount > 0 {
-		fmt.Fprintln(output, "  Copy that file to the other nodes too. A node that is reverted to 0.4 reads no other.")
-	}
-	if currentCount+oldCount == 0 {
+	if currentCount == 0 {
 		return errNoNodeReached
 	}
 	fmt.Fprintf(output, "The registry is in effect on %d of %d nodes.\n", currentCount, len(failures))

@@ -38,7 +38,7 @@ func newAdminCommand(
 }
 
 func (p *Program) newStatusCommand() *cobra.Command {
-	var printsJSON, allowsMissingOps bool
+	var printsJSON bool
 	var waitTimeout time.Duration
 	command := newAdminCommand(&cobra.Command{
 		Use:   "status",
@@ -53,7 +53,6 @@ accept the credential.`,
   packlog status --wait 60s    # before restarting the next node
   packlog status --json | jq -r .primary`,
 	}, func(ctx context.Context, output io.Writer, client *admin.Client) (err error) {
-		client.AllowsMissingOps = allowsMissingOps
 		status := client.WaitUntilHealthy(ctx, waitTimeout)
 		for index, problem := range status.Problems {
 			status.Problems[index] = p.replaceName(problem)
@@ -71,8 +70,6 @@ accept the credential.`,
 		return healthExitCodes[status.Health]
 	})
 	command.Flags().BoolVar(&printsJSON, "json", false, "print JSON")
-	command.Flags().BoolVar(&allowsMissingOps, "allow-missing-ops", false,
-		"while a replica runs version 0.4, report missing ops as a notice")
 	command.Flags().DurationVar(&waitTimeout, "wait", 0, "wait up to this long for the cluster to become healthy")
 	return command
 }

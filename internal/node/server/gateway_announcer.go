@@ -120,7 +120,7 @@ func (a *announcer) recordAnswer(state *directoryState, listing admin.DirectoryL
 		refusal.StatusCode < http.StatusNotFound {
 		a.process.Logger.Error("a replica refuses the registration", "error", err)
 	}
-	if err == nil || admin.LacksRegistryRoute(err) {
+	if err == nil {
 		a.silenceStartTime = time.Now()
 		a.process.adminSilence.Store(0)
 	}

@@ -170,8 +170,7 @@ func (p *process) pollRegistries(ctx context.Context) {
 				} else if isResponsive && p.registryLease != nil && ctx.Err() == nil {
 					p.Logger.Warn("cannot fetch the registry", "error", err)
 				}
-				// Version 0.4 closes the connection after a 404, so each attempt costs a handshake.
-				peer.hasSucceeded.Store(err == nil || admin.LacksRegistryRoute(err))
+				peer.hasSucceeded.Store(err == nil)
 				peer.isBusy.Store(false)
 			})
 			if isResponsive {
