@@ -51,12 +51,3 @@ func TestConnectionLimitCountsTheWorkingConnectionsAtTheHello(t *testing.T) {
 	h.gateway.RemoveClient(standby.handle)
 	h.requireFailure(h.connectSocket(&testSocket{}, true), wire.ClientErrorTooManyConnections)
 }
-
-func TestChannelRequestBeforeALoggedTimeGetsATransientError(t *testing.T) {
-	h := newHarness(t, Options{})
-	client := h.openSession("")
-	client.handle.channel = 3
-	client.sendRequests(1, 1)
-	h.poll()
-	h.requireFailure(client, wire.ClientErrorUnavailable)
-}

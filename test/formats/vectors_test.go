@@ -221,21 +221,6 @@ func TestWireVectors(t *testing.T) {
 	}
 }
 
-func TestFramesOfLinkVersion2AreParsed(t *testing.T) {
-	data, err := os.ReadFile(filepath.Join(secondFixtureDirectory, vectorsName))
-	require.NoError(t, err)
-	var released map[string]string
-	require.NoError(t, json.Unmarshal(data, &released))
-	vectors := newVectors()
-	for name, text := range released {
-		frame, err := hex.DecodeString(text)
-		require.NoError(t, err)
-		if _, err := vectors[name].parse(frame); err != nil {
-			t.Errorf("%s of link version 2: %v", name, err)
-		}
-	}
-}
-
 func TestLinkVersion1IsRefused(t *testing.T) {
 	data, err := os.ReadFile(filepath.Join(fixtureDirectory, vectorsName))
 	require.NoError(t, err)

@@ -154,7 +154,8 @@ func (s *ClusterStatus) checkListedMembers() {
 		}
 	}
 	for _, report := range slices.Concat(s.Replicas, s.Gateways) {
-		if status := report.Status; status != nil && status.ListedReplicaCount <= slices.Max(members) {
+		if status := report.Status; status != nil && status.ListedReplicaCount != 0 &&
+			status.ListedReplicaCount <= slices.Max(members) {
 			s.addProblem("The cluster file of %s lacks replica-%d. Copy the current one to it.", report.Node,
 				slices.Max(members))
 		}

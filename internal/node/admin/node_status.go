@@ -42,7 +42,7 @@ type NodeStatus struct {
 	PendingChanges []string `json:"pending_changes,omitempty"`
 	// RegisteredGateways are those in the GatewayDirectory of a replica.
 	RegisteredGateways []config.Node `json:"registered_gateways,omitempty"`
-	// ListedReplicaCount is the number of [[replicas]] in the cluster file of the node.
+	// ListedReplicaCount is the number of [[replicas]] in the cluster file of the node. Version 0.4 reports 0.
 	ListedReplicaCount int `json:"listed_replica_count,omitzero"`
 	// IsStopping is true during a graceful shutdown.
 	IsStopping bool `json:"is_stopping"`

@@ -15,7 +15,7 @@ func TestStatusNamesAnOlderRegistryOfThisMachine(t *testing.T) {
 		status := ClusterStatus{localRegistry: &local}
 		status.Replicas = []NodeReport{{Status: &NodeStatus{Registry: &enforced}}}
 		status.compareRegistries()
-		if count := strings.Count(strings.Join(status.Problems, " "), "repeat any revocation"); count != expectedCount {
+		if count := strings.Count(strings.Join(status.Problems, " "), "is older than that of"); count != expectedCount {
 			t.Errorf("local registry %+v has problems %q, expected %d", local, status.Problems, expectedCount)
 		}
 	}
