@@ -8,6 +8,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 // minAbortAge is below the gateway's 15 s, which count from the first batch of the pack.
@@ -22,7 +23,9 @@ const repeatedKeyCount = 2
 func (s *simulation) addKeyedBatch() {
 	index := len(s.keyedBatches)
 	batch := multibatch.NewKeyedBatch("", strconv.Itoa(index), s.workload.GenerateRequest())
-	batch.Channel = uint8(index % 4 / 3)
+	if s.parameters.replica.Protocol.RulesVersions.Min >= wire.RulesVersion2 { // Release 0.2 has no channels.
+		batch.Channel = uint8(index % 4 / 3)
+	}
 	s.setCallerActor(&batch, index)
 	s.keyedBatches = append(s.keyedBatches, batch)
 	for _, o := range s.listOracles() {
