@@ -15,7 +15,8 @@ func (s *ClusterStatus) compareRegistries() {
 	}
 	if local := s.localRegistry; local != nil && !local.HasSameContent(*newest) {
 		s.addProblem("The registry of this machine (revision %d) is older than that of %s (revision %d). Run 'packlog "+
-			"credentials sync'. If they still differ, copy that registry.toml here.", local.Revision, owner, newest.Revision)
+			"credentials sync'. If they still differ, copy that registry.toml here.",
+			local.Revision, owner, newest.Revision)
 	}
 	for _, report := range reports {
 		if registry := report.Status.Registry; !registry.HasSameContent(*newest) {
