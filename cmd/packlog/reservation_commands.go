@@ -141,7 +141,7 @@ func (s *userSession) applyToReservation(ctx context.Context, event jsonapi.Even
 	if err != nil && !errors.Is(err, client.ErrForbidden) { // A scope of shows forbids the lookup, but not the write.
 		return err
 	}
-	earlierSeats, lookupError := jsonapi.SelectAddressedSeats(event, allSeats)
+	earlierSeats, _ := jsonapi.SelectAddressedSeats(event, allSeats) // The write gets its own rejection.
 	isExpiredOnly := flags&reservation.FlagExpiredOnly != 0
 	earlierSeats = slices.DeleteFunc(earlierSeats, func(seat reservation.ReservedSeat) bool {
 		return isExpiredOnly && seat.State != reservation.SeatExpired
@@ -166,19 +166,9 @@ func (s *userSession) applyToReservation(ctx context.Context, event jsonapi.Even
 	if !binaryResults[0].Status.IsSuccess() {
 		applyError = client.NewRejectionError(event.Operation, &binaryResults[0])
 	}
-	if binaryResults[0].Status == reservation.StatusInvalidOperation && !isExpiredOnly {
-		// Until all replicas are upgraded, the cluster lacks the operation, and the events must name the seats.
-		if lookupError != nil {
-			return lookupError
-		}
-		if event.Operation == reservation.OperationTransferReservation && event.OperationID == nil {
-			return s.transferWithDerivedID(ctx, ranges, eventview.DeriveOrderTransferID(&encoded[0]))
-		}
-		return s.applyEvents(ctx, ranges...)
-	}
 	total := jsonapi.DecodeResults(encoded, binaryResults)[0]
 	if total.Operation == reservation.OperationTransferReservation {
-		total.Operation = reservation.OperationTransfer // Scripts for version 0.4 expect this name in every result.
+		total.Operation = reservation.OperationTransfer // Every result of the command has this name.
 	}
 	var results []jsonapi.Result
 	var seatCount uint16
@@ -192,27 +182,6 @@ func (s *userSession) applyToReservation(ctx context.Context, event jsonapi.Even
 		results = []jsonapi.Result{total}
 	}
 	return s.printResults(ctx, results, applyError)
-}
-
-// transferWithDerivedID is applyEvents with an operation ID that the caller has not chosen. An earlier use of id
-// does not show that this command is a redelivery, so it is no success.
-func (s *userSession) transferWithDerivedID(ctx context.Context, ranges []jsonapi.Event, id reservation.ID) error {
-	for index := range ranges {
-		ranges[index].OperationID = &id
-	}
-	results, err := s.submitChain(ctx, ranges)
-	if len(results) == 0 {
-		return err
-	}
-	status := client.GetRejectionStatus(err)
-	if status == reservation.StatusAlreadyApplied || status == reservation.StatusOperationIDConflict {
-		status = reservation.StatusOperationIDRequired
-		err = &client.RejectionError{Operation: reservation.OperationTransfer, Status: status}
-		for index := range results {
-			results[index].Status, results[index].Message = status, status.Describe(0)
-		}
-	}
-	return s.printResults(ctx, results, err)
 }
 
 // matchesSeats reports whether the lookups of a reservation's first positions show that it has exactly seats.

@@ -4,7 +4,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/testsupport/fakecluster"
 )
 
@@ -65,15 +64,13 @@ func TestRepeatedTransferOfAReservationIsAlreadyApplied(t *testing.T) {
 }
 
 func TestSecondTransferOfReturnedSeatsNeedsAnOperationID(t *testing.T) {
-	for _, version := range []wire.RulesVersion{wire.RulesVersion3, wire.LatestRulesVersion} {
-		s := userShell{t, fakecluster.NewWithRules(t, version).StartGateway(t, fakecluster.GatewayOptions{}).Address}
-		const transfer = "transfer ORDER --to-reservation GIFT --to-customer GIFT"
-		s.expect(0, "hold ORDER --show 1 --section Stalls --row A --seat 1,6")
-		s.expect(0, "confirm ORDER")
-		s.expect(0, transfer, "A-1 sold")
-		s.expect(0, "transfer --reservation GIFT --to-customer GIFT --to-reservation "+
-			strings.Fields(exampleReservationFlag)[1])
-		s.expect(exitCodeRejected, transfer, "transfer operation_id_required", "--operation-id")
-		s.expect(0, transfer+" --operation-id GIFT", "A-1 sold", "A-6 sold")
-	}
+	s := userShell{t, fakecluster.New(t).StartGateway(t, fakecluster.GatewayOptions{}).Address}
+	const transfer = "transfer ORDER --to-reservation GIFT --to-customer GIFT"
+	s.expect(0, "hold ORDER --show 1 --section Stalls --row A --seat 1,6")
+	s.expect(0, "confirm ORDER")
+	s.expect(0, transfer, "A-1 sold")
+	s.expect(0, "transfer --reservation GIFT --to-customer GIFT --to-reservation "+
+		strings.Fields(exampleReservationFlag)[1])
+	s.expect(exitCodeRejected, transfer, "transfer operation_id_required", "--operation-id")
+	s.expect(0, transfer+" --operation-id GIFT", "A-1 sold", "A-6 sold")
 }
