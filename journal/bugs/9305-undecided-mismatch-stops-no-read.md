@@ -1,4 +1,4 @@
-# 9305: An undecided mismatch stops no unlogged read (open)
+# 9305: An undecided mismatch stops no unlogged read
 
 **Found by** a model-run test of [9304](9304-disagreement-outlasted-its-cause.md). The build before that fix has it too.
 
@@ -6,6 +6,4 @@
 
 **Cause.** `evaluateAgreement` counts the stalled replica as pending, so the comparison stays undecided.
 
-**No fix was tried.** One would refuse unlogged reads while a live peer has another hash and no majority has this replica's. One damaged replica would then stop the reads of an intact one until the third has its hash.
-
-**Test.** `TestKnownBugUndecidedMismatchStopsNoUnloggedRead`.
+**Fixed** by [10141](../10141-reads-of-a-contradicted-state.md).

@@ -15,9 +15,10 @@ func (r *Replica) releaseLog() {
 	r.Storage.Log.SetReclaimableOp(min(op, r.protocol.GetDurableOp(), r.transferSource.findMinLeasedOp()))
 }
 
-// updateCheckpointNeed asks for a checkpoint if the log cannot otherwise fit its retention, or if a peer needs one to
-// pass damaged data. The regular checkpoints may be too far apart for this replica's disk, and an idle cluster has
-// none. One op follows each checkpoint to confirm it, and is no reason for the next.
+// updateCheckpointNeed asks for a checkpoint if the log cannot otherwise fit its retention, if a peer needs one to
+// pass damaged data, or if reads wait for a majority's state hash. The regular checkpoints may be too far apart for
+// this replica's disk, and an idle cluster has none. One op follows each checkpoint to confirm it, and is no reason
+// for the next.
 func (r *Replica) updateCheckpointNeed() {
 	checkpoints, execution := &r.checkpoints, &r.execution
 	checkpointOp, applied := checkpoints.latest.Op, &execution.applied
@@ -27,7 +28,9 @@ func (r *Replica) updateCheckpointNeed() {
 		checkpoints.retentionTick = r.tick
 	}
 	passesDamage := r.hasDamagedBase() && max(r.reader.damagedOp, checkpointOp+1) <= applied.Op
-	checkpoints.updateNeed(!execution.isSuspended && (needsSpace || passesDamage || r.hasLegacyCheckpoint()))
+	decidesMismatch := r.comparison.canAnswer() && r.comparison.isContradicted() && hasConfirmedCheckpoints(applied)
+	checkpoints.updateNeed(!execution.isSuspended &&
+		(needsSpace || passesDamage || decidesMismatch || r.hasLegacyCheckpoint()))
 	if checkpoints.isNeeded && !hasConfirmedCheckpoints(applied) && !checkpoints.isBusy &&
 		execution.isStateCommitted() {
 		execution.checkpointAppliedState()

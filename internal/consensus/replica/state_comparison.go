@@ -56,13 +56,33 @@ type stateComparison struct {
 	mismatchMask wire.MemberSet
 	// matchingOps has, by peer, the last checkpoint with an equal state hash.
 	matchingOps [wire.MaxMemberCount]uint64
+	// mismatchOps has, by peer in mismatchMask, the first checkpoint since then at which one process had another hash.
+	// restartedMask has the peers whose present process is a later one.
+	mismatchOps   [wire.MaxMemberCount]uint64
+	restartedMask wire.MemberSet
+	// confirmedOp is the last checkpoint at which a majority had this replica's hash.
+	confirmedOp uint64
 	// retryTick is the first tick for the next repeated comparison since the disagreement has changed, and retryTicks
 	// the interval after the last one.
 	retryTick, retryTicks int
 }
 
-// canAnswer reports whether this replica may prepare requests and serve reads of its state.
+// canAnswer reports whether this replica may prepare requests, whose results a majority checks.
 func (c *stateComparison) canAnswer() bool { return c.agreement <= agreementConfirmed }
+
+// isContradicted reports whether a peer has begun to differ after confirmedOp. One of the two states is damaged, also
+// if that peer has stopped since. A peer that differed up to confirmedOp is the damaged one.
+func (c *stateComparison) isContradicted() bool {
+	for index := range c.mismatchMask.IterateSlots {
+		if c.mismatchOps[index] > c.confirmedOp {
+			return true
+		}
+	}
+	return false
+}
+
+// canServeReads reports whether this replica may serve unlogged reads, whose results no other replica checks.
+func (c *stateComparison) canServeReads() bool { return c.canAnswer() && !c.isContradicted() }
 
 // getLatestOp returns that of the latest checkpoint of any replica, or 0.
 func (c *stateComparison) getLatestOp() uint64 {
@@ -72,7 +92,7 @@ func (c *stateComparison) getLatestOp() uint64 {
 	return c.checkpoints[0].op
 }
 
-// getComputedOp returns the last checkpoint whose hash a peer has reported. Version 0.4 sends no CheckpointReport.
+// getComputedOp returns the last checkpoint whose hash a peer has reported.
 func getComputedOp(state *wire.ReplicaState) uint64 {
 	return max(state.Checkpoint.Op, state.CheckpointReport.Op)
 }
@@ -96,6 +116,7 @@ func (c *stateComparison) hasCurrentMajority(checkpoint *checkpointHashes, hash 
 
 // markHashesOutdated follows the start of another process of the peer at index.
 func (c *stateComparison) markHashesOutdated(index int) {
+	c.restartedMask |= 1 << index
 	for position := range c.checkpoints {
 		c.checkpoints[position].outdatedMask |= 1 << index
 	}
@@ -279,7 +300,7 @@ func (c *stateComparison) recordConfirmation(confirmed system.Checkpoint) {
 	})
 }
 
-// compareWithPeer updates mismatchMask and matchingOps, and logs a new mismatch.
+// compareWithPeer updates mismatchMask, mismatchOps and matchingOps, and logs a new mismatch.
 func (c *stateComparison) compareWithPeer(index int) {
 	for _, checkpoint := range c.checkpoints {
 		own, other := checkpoint.hashes[c.index], checkpoint.hashes[index]
@@ -289,8 +310,10 @@ func (c *stateComparison) compareWithPeer(index int) {
 		case own == other:
 			c.matchingOps[index] = checkpoint.op
 			c.mismatchMask &^= 1 << index
-		case c.mismatchMask&(1<<index) == 0:
+		case !c.mismatchMask.Contains(index), (c.restartedMask &^ checkpoint.outdatedMask).Contains(index):
 			c.mismatchMask |= 1 << index
+			c.restartedMask &^= 1 << index &^ checkpoint.outdatedMask
+			c.mismatchOps[index] = checkpoint.op
 			c.logger.Error("state hash mismatch", "op", checkpoint.op, "state_hash", own,
 				"peer", c.membership.GetID(index), "peer_state_hash", other)
 		}
@@ -331,6 +354,9 @@ func (c *stateComparison) setAgreement(agreement stateAgreement, op uint64) {
 		c.retryTick, c.retryTicks = 0, 0
 	}
 	c.agreement, c.agreementOp = agreement, op
+	if agreement == agreementConfirmed {
+		c.confirmedOp = op
+	}
 	if c.canAnswer() {
 		c.disagreementOp.Store(0)
 	} else {

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 )
 
 func newStateComparison(index, replicaCount int) *stateComparison {
@@ -149,16 +148,43 @@ func TestComparisonIsRepeatedForAPeerWithoutAHash(t *testing.T) {
 	}
 }
 
-// Replicas 0 and 1 are damaged, and the disk of the intact one has stalled.
-func TestKnownBugUndecidedMismatchStopsNoUnloggedRead(t *testing.T) {
-	c := newStateComparison(0, 3)
-	c.reportHashes(13, "ab?")
-	c.reportHashes(30, "cd?")
-	var violation error
-	if c.canAnswer() {
-		violation = errors.New("the replica serves a state that has differed from its only peer's at two checkpoints")
+// Each string of hashes is the report of the next checkpoint.
+func TestUndecidedMismatchStopsTheUnloggedReadsOfReplica0(t *testing.T) {
+	for reports, expected := range map[string]bool{
+		"ab?": false, "ab? cd?": false, "aaa bc?": false, "ab? c-?": false, "aab??": false, "aab cd?": false,
+		"a??": true, "?ab": true, "aab": true, "ab? c?c": true, "aab c??": true, "ab??? cc???": true,
+		"aab c?d": true,
+	} {
+		checkpoints := strings.Fields(reports)
+		c := newStateComparison(0, len(checkpoints[0]))
+		for index, hashes := range checkpoints {
+			c.reportHashes(uint64(13+index), hashes)
+		}
+		if !c.canAnswer() || c.canServeReads() != expected {
+			t.Errorf("%s: canAnswer is %t and canServeReads %t, expected true and %t", reports, c.canAnswer(),
+				c.canServeReads(), expected)
+		}
 	}
-	knownbug.ExpectFailure(t, violation)
+}
+
+func TestRestartedPeerContradictsAgain(t *testing.T) {
+	c := newStateComparison(0, 3)
+	c.reportHashes(1, "aab")
+	c.markHashesOutdated(2)
+	if c.reportHashes(2, "c?d"); c.canServeReads() {
+		t.Fatal("the replica serves reads although the new process of the outvoted peer has another hash")
+	}
+}
+
+func TestMismatchOutlastsTheHashesOfItsCheckpoint(t *testing.T) {
+	c := newStateComparison(0, 3)
+	c.reportHashes(1, "ab?")
+	for op := range uint64(2 * maxComparedCheckpointCount) {
+		c.reportHashes(2+op, "a??")
+	}
+	if c.canServeReads() {
+		t.Fatal("the replica serves reads although no majority has had its hash since the mismatch")
+	}
 }
 
 // No replica writes the logged checkpoints, as on full disks.

@@ -81,7 +81,7 @@ func (r *Replica) ReadState(read func(head wire.PrepareHeader), complete func(ag
 func (s *stateReader) addRead(read func(head wire.PrepareHeader), complete func(time.Duration, error)) {
 	now := s.getMonotonicTime()
 	op, commitTime, isCurrent := s.getRecentCommit(now)
-	if !isCurrent || !s.comparison.canAnswer() {
+	if !isCurrent || !s.comparison.canServeReads() {
 		complete(0, ErrStateNotCurrent)
 		return
 	}
@@ -129,7 +129,7 @@ func (s *stateReader) advanceReads() {
 		switch {
 		case read.phase == readRunning:
 		// Only a view change discards an executed prepare.
-		case read.view != s.protocol.GetView() || s.execution.isSuspended || !s.comparison.canAnswer():
+		case read.view != s.protocol.GetView() || s.execution.isSuspended || !s.comparison.canServeReads():
 			read.finishRead(ErrStateNotCurrent)
 		case read.phase == readAwaitingCommit && s.execution.publisher.getPublishedOp() >= read.op:
 			read.finishRead(nil)
