@@ -29,6 +29,8 @@ type recoverCommand struct {
 type recoveryRecord struct {
 	parentID     wire.HistoryID
 	selectedHead wire.Position
+	// knownIDs are the forks that the commands have begun.
+	knownIDs []wire.HistoryID
 }
 
 func (s *simulation) listAnsweringReplicas() []*replicaNode {
@@ -72,11 +74,11 @@ func (s *simulation) startRecoverCommand(options vsr.ForkOptions) {
 	for _, node := range nodes {
 		statuses[node.id] = new(node.core.GetStatus())
 	}
-	c.options.LatestID = s.forks.historyID
+	c.options.LatestID, c.options.KnownIDs = s.forks.historyID, s.forks.record.knownIDs
 	c.options.ExcludesOldDisks = !isReplaced && replica.IntersectsEveryMajority(statuses, statuses[initiator.id]) &&
 		!slices.ContainsFunc(s.replicas, (*replicaNode).mayBeOldCopy)
 	if record := &s.forks.record; record.parentID != c.parentID || record.selectedHead.IsBefore(initiator.getHead()) {
-		*record = recoveryRecord{c.parentID, initiator.getHead()}
+		record.parentID, record.selectedHead = c.parentID, initiator.getHead()
 	}
 	c.selectedHead, c.parentOpCount = s.forks.record.selectedHead, uint64(len(s.getOracle(c.parentID).log))
 	if parent := s.getOracle(c.parentID); parent.selectedHead.IsBefore(c.selectedHead) {
@@ -170,9 +172,16 @@ func (n *replicaNode) mayBeOldCopy() bool {
 // beginForkOracle follows the sync of the metadata with which n has begun the history id.
 func (n *replicaNode) beginForkOracle(id wire.HistoryID) {
 	n.oracle.historyID = n.forks.historyID
-	fork := n.storage.GetForkRecord().Forks[0]
+	record := n.storage.GetForkRecord()
+	for _, earlierID := range n.forks.record.knownIDs {
+		if !record.KnowsFork(earlierID) {
+			failf("history %s conflicts with history %s, which the operator has recorded", id, earlierID)
+		}
+	}
+	n.forks.record.knownIDs = append(n.forks.record.knownIDs, id)
 	n.beginOracle(oracleOrigin{
-		historyID: id, parent: n.getOracle(n.forks.parentID), fork: fork, parentOpCount: n.forks.parentOpCount,
+		historyID: id, parent: n.getOracle(n.forks.parentID), fork: record.Forks[0],
+		parentOpCount: n.forks.parentOpCount,
 	})
 }
 

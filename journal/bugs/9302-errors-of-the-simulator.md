@@ -8,5 +8,4 @@ Found by runs of new seeds, the first two at d50471da and the third at 62ef9404.
 | 7611039 of `eventlog-diverging` | Replica 0 is damaged, executes op 101 and is replaced. Replica 2 is then damaged, and computes the same wrong hash for that op. Their reports outvote the intact replica, which exits. | A majority has computed that hash. | The injector damages a minority at each op, and not only at each time. |
 | 7630392 of `ticketing-forks` | After five forks, a replica returns to an old disk without metadata and checkpoint. It replays op 12, which only the first history has committed. | That is its own committed log, and it stays recovering. | The oracle identifies the history of such a disk by its log, instead of assuming the latest. |
 
-Seed 7650075 of `eventlog-forks` still fails. Its operator forks without the ID of an earlier fork that has served, so the two conflict, and a replica stops voting and deletes its watermark.
-That is the known issue of [8853](8853-fork-given-up-without-its-id.md), which the oracle does not excuse.
+Seed 7650075 of `eventlog-forks` was first taken for a known issue of the product. It is another error of the simulator: see [10142](10142-simulated-operator-forgot-its-forks.md).
