@@ -22,4 +22,5 @@ In the case above no replica is outvoted, and `status` reports no agreeing major
 **Cost.** Before rules version 4, a source and its copy wait for the third voter. Version 0.5 still ignores the mark.
 
 **Limit.** If 0.4 has recycled the ops that the intact replica lacks, that replica can only copy the damaged state, and the cluster is healthy with it. The test once reached that case on a busy machine,
-because the gateway resent the rest of an import. It now stops the gateway first, and no test shows the case.
+because the gateway resent the rest of an import. It now stops the gateway first, and `TestKnownBugIntactReplicaCopiesADamagedStateOfTheFourthRelease` recycles those ops on purpose.
+No upgrade can detect that case: the intact replica shares no checkpoint with the others.

@@ -9,5 +9,5 @@
 **Not fixed.** Accepting the backup lets a diverged replica halt the majority again. An isolated replica could refuse the feed while a peer's commit conflicts, and the backup could request
 a view change. Both change the consensus code, and were not attempted.
 
-**Test.** `TestKnownBugDivergedReplicaKeepsRunningBesideABackupOfItsView`, which shows only that the replica keeps running. A test on real processes also read the lost
-changes, but was unstable: if the replica compared a state hash first, it refused the feed.
+**Tests.** `TestKnownBugDivergedReplicaKeepsRunningBesideABackupOfItsView`, and on real processes `TestKnownBugDivergedReplicaServesLostChangesBesideABackupOfItsView`, which reads a lost change.
+The latter was unstable with a load, because the replica refused the feed if it compared a state hash first. It now writes too few ops for a checkpoint.

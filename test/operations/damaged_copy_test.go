@@ -9,12 +9,14 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/node/admin"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -56,10 +58,10 @@ func (d *deployment) replaceInState(id config.NodeID, original, replacement []by
 	}
 }
 
-// Version 0.4 marks the checkpoint of replica 2 as a copy, which completes no majority.
-func TestCopyOfADamagedStateOutvotesNoReplicaAfterTheFourthRelease(t *testing.T) {
-	t.Parallel()
-	d := deployReleasedCluster(t, fourthReleaseCommit, 3, 1, "retention_bytes=1MiB",
+// copyDamagedState returns a cluster of 0.4 whose replica 0 has the damaged ID in place of customer. Replica 2 has
+// copied its checkpoint. The intact replica 1 and the gateway are stopped.
+func copyDamagedState(t *testing.T) (d *deployment, customer, damaged reservation.ID) {
+	d = deployReleasedCluster(t, fourthReleaseCommit, 3, 1, "retention_bytes=1MiB",
 		"replica.checkpoint_interval_bytes=256KiB")
 	ids, manifestPath := d.getReplicaIDs(), filepath.Join(t.TempDir(), "venue.csv")
 	manifest := []byte("section,row,first_seat,last_seat\n")
@@ -72,8 +74,8 @@ func TestCopyOfADamagedStateOutvotesNoReplicaAfterTheFourthRelease(t *testing.T)
 	for show := 2; show < 10; show++ {
 		d.runCommand(0, "import", manifestPath, "--show", strconv.Itoa(show))
 	}
-	customer := reservation.NewID()
-	damaged := customer
+	customer = reservation.NewID()
+	damaged = customer
 	damaged[9] ^= 1
 	d.holdSeat(0, "--customer", customer.String(), "--hold-timeout", "1h")
 	commitOp := d.getStatus().CommitOp
@@ -87,7 +89,8 @@ func TestCopyOfADamagedStateOutvotesNoReplicaAfterTheFourthRelease(t *testing.T)
 	d.holdSeat(1) // It adds the damaged chunk to the next checkpoint, whose mismatch ends the import.
 	runPacklog(t, d.directory, "import", manifestPath, "--show", "10", "--config", d.getConfigPath(), "--timeout", "3s")
 	d.waitForStatusText(exitCodeUnavailable, "No majority of the replicas agrees")
-	// Version 0.4 would log the rest of the import without replica 1, and recycle the ops that this replica needs.
+	// The gateway would resend the rest of the import, and so decide by chance whether the logs keep the next ops of
+	// replica 1. Each of the two cases has its test.
 	d.killNode(d.cluster.GetNodeIDs()[3])
 	d.killNode(ids[1])
 	d.startNode(ids[2])
@@ -98,6 +101,14 @@ func TestCopyOfADamagedStateOutvotesNoReplicaAfterTheFourthRelease(t *testing.T)
 		}
 		return nil
 	})
+	return d, customer, damaged
+}
+
+// Version 0.4 marks the checkpoint of replica 2 as a copy, which completes no majority.
+func TestCopyOfADamagedStateOutvotesNoReplicaAfterTheFourthRelease(t *testing.T) {
+	t.Parallel()
+	d, customer, _ := copyDamagedState(t)
+	ids := d.getReplicaIDs()
 	d.killNode(ids[0])
 	d.killNode(ids[2])
 	d.upgradeStoppedCluster()
@@ -116,6 +127,32 @@ func TestCopyOfADamagedStateOutvotesNoReplicaAfterTheFourthRelease(t *testing.T)
 	}
 	d.runCommand(0, "recover", "--trust-disk")
 	requireText(t, d.waitForResponse(http.StatusOK, "admin", "GET /v1/shows/1/reservations"), customer.String())
+}
+
+// Version 0.4 serves with the damaged replica and its copy, and recycles the ops that the intact replica needs.
+func TestKnownBugIntactReplicaCopiesADamagedStateOfTheFourthRelease(t *testing.T) {
+	t.Parallel()
+	d, customer, damaged := copyDamagedState(t)
+	ids := d.getReplicaIDs()
+	d.killNode(ids[0]) // The restart discards its record of the mismatch, but not its damaged checkpoint.
+	d.startNode(ids[0])
+	gatewayID := config.NewGatewayID(0)
+	d.startNode(gatewayID)
+	d.waitForPrimary()
+	headOp := d.getStatus().Replicas[0].Status.Replica.HeadOp
+	d.newSeatCyclerInShow(11).cycleUntil(func() bool { return d.havePeersRecycled(ids[1], headOp+1) })
+	d.killNode(gatewayID)
+	d.killNode(ids[0])
+	d.killNode(ids[2])
+	d.upgradeStoppedCluster()
+	d.waitUntilHealthy()
+	var violation error
+	list := d.waitForResponse(http.StatusOK, "admin", "GET /v1/shows/1/reservations")
+	if !strings.Contains(list, customer.String()) {
+		requireText(t, list, damaged.String())
+		violation = fmt.Errorf("the healthy cluster lists customer %s, expected %s", damaged, customer)
+	}
+	knownbug.ExpectFailure(t, violation)
 }
 
 func TestReplicaWithDamageOfAnUnwrittenChunkIsOutvoted(t *testing.T) {

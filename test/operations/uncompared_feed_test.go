@@ -55,10 +55,12 @@ func (d *deployment) loseOps(
 
 // recyclePeerLogs runs requests until no peer of survivor has the op after lostOp.
 func (d *deployment) recyclePeerLogs(survivor config.NodeID, lostOp uint64) {
-	d.newSeatCycler().cycleUntil(func() bool {
-		return !slices.ContainsFunc(d.getStatus().Replicas, func(report admin.NodeReport) bool {
-			return report.Node != survivor && (report.Status == nil || report.Status.Replica.OldestOp <= lostOp+1)
-		})
+	d.newSeatCycler().cycleUntil(func() bool { return d.havePeersRecycled(survivor, lostOp+1) })
+}
+
+func (d *deployment) havePeersRecycled(id config.NodeID, op uint64) bool {
+	return !slices.ContainsFunc(d.getStatus().Replicas, func(report admin.NodeReport) bool {
+		return report.Node != id && (report.Status == nil || report.Status.Replica.OldestOp <= op)
 	})
 }
 
