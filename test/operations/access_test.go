@@ -135,7 +135,7 @@ func TestRevocationClosesOnlyThatCredential(t *testing.T) {
 	t.Parallel()
 	d := deployCluster(t, 3, 1)
 	load := d.startLoad()
-	d.runCommand(0, "credentials", "add", "kiosk-17", "--reservations", "any")
+	d.runCommand(0, "credentials", "add", "kiosk-17", "--reservations", "any", "--channel", "0")
 	requireText(t, d.runCommand(0, "credentials", "list"), "kiosk-17")
 	d.copyFiles(d.cluster.GetNodeIDs()...)
 	var kiosk *client.Client

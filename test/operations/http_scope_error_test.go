@@ -12,7 +12,7 @@ import (
 func TestHTTPClientDistinguishesAScopeFromARole(t *testing.T) {
 	t.Parallel()
 	d := deployCluster(t, 3, 0)
-	d.runCommand(0, "credentials", "add", "agency", "--reservations", "any", "--shows", "2")
+	d.runCommand(0, "credentials", "add", "agency", "--reservations", "any", "--channel", "0", "--shows", "2")
 	for name, isScope := range map[string]bool{"agency": true, "monitor": false} {
 		reader, err := client.NewHTTPClient(client.Config{
 			Addresses:      []string{d.cluster.Replicas[0].HTTPAddress},

@@ -58,7 +58,7 @@ func TestCheckoutIsRedeliveredWithAnotherCredentialOfItsChannel(t *testing.T) {
 	d.createSeats()
 	seats, order := reservation.Seats{Show: 1, Quantity: 1}, reservation.NewID()
 	for _, name := range []string{"server-1", "server-2"} {
-		d.runCommand(0, "credentials", "add", name, "--reservations", "any")
+		d.runCommand(0, "credentials", "add", name, "--reservations", "any", "--channel", "0")
 		server := d.connectClient(name)
 		_, err := server.Hold(t.Context(), seats, order, order, 600)
 		require.NoError(t, err)

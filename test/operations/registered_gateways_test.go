@@ -76,7 +76,7 @@ func TestGatewaysRegisterAndLeaveUnderLoad(t *testing.T) {
 	t.Parallel()
 	d := deployCluster(t, 3, 1)
 	d.runCommand(0, "credentials", "renew", "gateway-shared")
-	d.runCommand(0, "credentials", "add", "partner", "--reservations", "any")
+	d.runCommand(0, "credentials", "add", "partner", "--reservations", "any", "--channel", "0")
 	revokedConfig := d.getClientConfig("partner")
 	var hosts []string
 	var processes []*exec.Cmd

@@ -26,7 +26,7 @@ func (f *injector) startRestrictedClients() {
 
 func (f *injector) startCredentialClients(name string, flags ...string) {
 	f.runCommand(f.binaryPath, append([]string{"credentials", "add", name, "--reservations", "any",
-		"--config", f.getPath("cluster.toml")},
+		"--channel", "0", "--config", f.getPath("cluster.toml")},
 		flags...)...)
 	var credential endpoints
 	f.setError(credential.loadCredential(f.getPath("credentials/clients/" + name + ".credential")))

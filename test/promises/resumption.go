@@ -48,7 +48,7 @@ func (f *injector) resumeUntilDenied(denyAccess func(credentialName string)) {
 	clientIndex := f.load.newClientIndex()
 	name := fmt.Sprintf("client-%d", clientIndex)
 	f.runCommand(f.binaryPath, "credentials", "add", name, "--config", f.getPath("cluster.toml"),
-		"--reservations", "any")
+		"--reservations", "any", "--channel", "0")
 	f.waitUntilHealthy()
 	gatewayProxy, err := startDatagramProxy(ctx, f.subnet+".1", f.endpoints.Gateways[0].Client)
 	f.setError(err)

@@ -99,6 +99,20 @@ func (p *Program) updatePolicy(command *cobra.Command, cluster *config.Cluster, 
 	return application.Admission.Scopes.ValidateScope((*packlog.Scope)(&policy.Scope))
 }
 
+// checkSellerFlags requires that the operator has chosen whose reservations a new ticketing credential can access.
+func checkSellerFlags(command *cobra.Command, policy *credentials.Policy) error {
+	switch {
+	case !command.Flags().Changed("reservations"):
+		return errors.New("role sales needs --reservations: 'own' for only those that the credential creates, as " +
+			"for a kiosk, or 'any' for all of its channel, as for servers that retry each other's checkouts")
+	case !policy.IsOwnerOnly && !command.Flags().Changed("channel"):
+		return errors.New("--reservations any needs --channel, because the credential can read and refund every " +
+			"order of its channel: pass an unused number for another seller (see 'packlog credentials list'), or 0 " +
+			"to share the orders of the credential sales")
+	}
+	return nil
+}
+
 func (p *Program) newAddCredentialCommand() *cobra.Command {
 	var role credentials.Role
 	var channel uint8
@@ -115,10 +129,10 @@ func (p *Program) newAddCredentialCommand() *cobra.Command {
 		if err := p.updatePolicy(command, cluster, &policy); err != nil {
 			return err
 		}
-		if role == credentials.RoleSales && cluster.Application.Normalize() == "" &&
-			!command.Flags().Changed("reservations") {
-			return errors.New("role sales needs --reservations: 'own' for only those that the credential creates, as " +
-				"for a kiosk, or 'any' for all of its channel, as for servers that retry each other's checkouts")
+		if role == credentials.RoleSales && cluster.Application.Normalize() == "" {
+			if err := checkSellerFlags(command, &policy); err != nil {
+				return err
+			}
 		}
 		if err := editor.AddCredentials(names, role, channel, policy); err != nil {
 			return err
@@ -137,7 +151,7 @@ func (p *Program) newAddCredentialCommand() *cobra.Command {
 	}
 	command.Flags().TextVar(&role, "role", credentials.RoleSales, "`role`: sales, consumer, monitor or admin")
 	command.Flags().Uint8Var(&channel, "channel", 0,
-		"`number` of the channel that the credential may access, 0 to 127")
+		"`number` of the channel that the credential may access, 0 to 127; required with --reservations any")
 	addPolicyFlags(command)
 	return command
 }
