@@ -78,7 +78,7 @@ groups:
         for: 10s
         labels: {severity: critical}
         annotations:
-          summary: A full or damaged disk keeps the replica out of the quorum.
+          summary: A full, stalled or damaged disk keeps the replica out of the quorum.
           runbook: docs/reference/runbooks.md#full-disk
 
       - alert: PacklogLogFull

@@ -49,7 +49,7 @@ type aioEvent struct {
 }
 
 // AsyncAppender lets an event loop run a small LogWrite with Linux AIO, without waking another thread.
-// The kernel queues a direct overwrite without blocking.
+// The kernel queues a direct overwrite without waiting for it, unless the file system is frozen or the queue is full.
 type AsyncAppender struct {
 	maxWriteSize int
 	context      uintptr

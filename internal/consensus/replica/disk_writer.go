@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
+	"github.com/palomar-seats/packlog/internal/consensus/vsr"
 	"github.com/palomar-seats/packlog/internal/node/metrics"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
@@ -13,6 +15,12 @@ import (
 
 // spaceRetryTicks is the interval between attempts to write to a full disk.
 const spaceRetryTicks = 25
+
+// diskStallTicks is the age of a write at which its disk counts as stalled.
+const diskStallTicks = int(5 * time.Second / vsr.TickInterval)
+
+// ErrDiskStalled means that a write to the data directory does not complete.
+var ErrDiskStalled = errors.New("its disk has stalled")
 
 // diskWriter orders the writes to the log and the metadata. Only storage.LogWrites overlap each other. All writes
 // complete in order, and one that found the disk full is repeated with all later ones. The metadata needs no new
@@ -30,7 +38,9 @@ type diskWriter struct {
 	asyncWrite *diskWrite
 	// spaceError is the error of a write that found the disk full, until a retry succeeds. The replica
 	// acknowledges nothing meanwhile.
-	spaceError  error
+	spaceError error
+	// stallError is set while the oldest write has been running for diskStallTicks.
+	stallError  error
 	syncLatency metrics.Histogram
 }
 
@@ -42,7 +52,8 @@ type diskWrite struct {
 	isMetadata bool
 
 	// The remaining fields describe the latest attempt.
-	worker Worker
+	worker    Worker
+	startTick int
 	// isExclusive is set unless a storage.LogWrite replaces run.
 	isExclusive bool
 	isRunning   bool
@@ -87,7 +98,7 @@ func (d *diskWriter) startWrites() {
 		if logWrite == nil && d.startedCount > 0 {
 			return
 		}
-		write.worker = d.findIdleWorker()
+		write.worker, write.startTick = d.findIdleWorker(), d.tick
 		write.isExclusive, write.isRunning = logWrite == nil, true
 		d.startedCount++
 		if write.isExclusive {
@@ -175,5 +186,23 @@ func (d *diskWriter) retryWriteOnFullDisk() {
 			d.writes = slices.Concat(d.writes[index:index+1], d.writes[:index], d.writes[index+1:])
 		}
 		d.startWrites()
+	}
+}
+
+// updateStallError runs at each tick. A replica whose writes hang still sends heartbeats and executes, so nothing else
+// shows that it completes no majority.
+func (d *diskWriter) updateStallError() {
+	var pendingTicks int
+	if d.startedCount > 0 && d.writes[0].isRunning {
+		pendingTicks = d.tick - d.writes[0].startTick
+	}
+	switch isStalled := pendingTicks >= diskStallTicks; {
+	case isStalled && d.stallError == nil:
+		d.stallError = fmt.Errorf("%w: a write to the data directory has been pending for over %v", ErrDiskStalled,
+			time.Duration(diskStallTicks)*vsr.TickInterval)
+		d.logger.Error("the disk has stalled; this replica is out of the quorum until its write completes")
+	case !isStalled && d.stallError != nil:
+		d.stallError = nil
+		d.logger.Info("the disk completes writes again")
 	}
 }

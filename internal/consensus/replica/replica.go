@@ -142,6 +142,7 @@ func (r *Replica) Tick() {
 		r.gateways.broadcastStatus(r.getGatewayStatus())
 	}
 	r.writer.retryWriteOnFullDisk()
+	r.writer.updateStallError()
 	r.transferSource.expireLeases()
 	r.releaseLog()
 	r.Storage.Log.SetExpectedBytes(int64(r.execution.statistics.SessionCount) * expectedBytesPerSession)

@@ -217,7 +217,7 @@ func (r *Replica) GetStatus() Status {
 		status.Membership = r.GetMembershipStatus()
 	}
 	status.MajorityWait = r.describeMajorityWait()
-	if err := errors.Join(r.failure, r.writer.spaceError); err != nil {
+	if err := errors.Join(r.failure, r.writer.spaceError, r.writer.stallError); err != nil {
 		status.StorageError = err.Error()
 	}
 	for index := range r.membership.Voters.IterateSlots {

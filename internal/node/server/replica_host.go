@@ -50,9 +50,11 @@ type replicaHost struct {
 	// machine may be read only through core.ReadState, or as a nameFinder.
 	machine packlog.StateMachine
 	// appender is nil if the kernel offers no AIO.
-	appender     *storage.AsyncAppender
-	nextTickTime time.Duration
-	logged       replica.Role
+	appender *storage.AsyncAppender
+	// submissionTime is the time at which the running call of appender.TryStart began, or 0.
+	submissionTime atomic.Int64
+	nextTickTime   time.Duration
+	logged         replica.Role
 
 	descriptors descriptorBudget
 	// peers is indexed by slot, and has links for the other members of membership.
@@ -276,12 +278,6 @@ func (h *replicaHost) runIteration(now time.Duration) time.Duration {
 		h.loop.Stop()
 	}
 	return h.nextTickTime
-}
-
-// tryStartWrite saves a backup two thread wake-ups per write. A primary uses its log worker: its write
-// starts a hop earlier anyway, and a submission that blocks on a stalled disk would delay commits.
-func (h *replicaHost) tryStartWrite(write *storage.LogWrite) bool {
-	return h.appender != nil && !h.core.GetRole().IsPrimary && h.appender.TryStart(write)
 }
 
 // GetTime implements replica.Environment.

@@ -165,14 +165,18 @@ func (h *replicaHost) callCore(function func(core *replica.Replica)) error {
 
 // GetStatus returns a snapshot of the replica.
 func (n *ReplicaNode) GetStatus() (status replica.Status) {
-	if err := n.callCore(func(core *replica.Replica) { status = core.GetStatus() }); err != nil {
-		return replica.Status{State: wire.StatusRecovering.String(), WaitingReason: "the data directory is closed",
-			StorageError: err.Error()}
+	host, err := n.getHost()
+	if err == nil {
+		status, err = host.getCoreStatus()
 	}
-	if host, err := n.getHost(); err == nil {
-		status.Feed = host.feed.GetStatus()
-		status.ReceivedMessageCount = host.receivedMessageCount.Load()
+	if err != nil {
+		reason := "the data directory is closed"
+		if errors.Is(err, replica.ErrDiskStalled) {
+			reason = "it waits for a write"
+		}
+		return replica.Status{State: wire.StatusRecovering.String(), WaitingReason: reason, StorageError: err.Error()}
 	}
+	status.Feed, status.ReceivedMessageCount = host.feed.GetStatus(), host.receivedMessageCount.Load()
 	if gap := n.archiveGap.Load(); gap != nil && len(status.Feed.MissingRanges) > 0 {
 		status.ArchiveGap = gap.String()
 	}
