@@ -24,8 +24,8 @@ const (
 // A panic stops every replica at the same op, so answer an invalid event with a result. After a panic the
 // cluster is down until it runs a build without the panic, which continues at that op.
 //
-// A StateMachine may also implement [BatchCompiler], [Prefetcher], [ChangeRecorder], [StateLister], [TableReporter],
-// [KeyClassifier], [SessionLimitRaiser], [CalendarStepper], [WeightHinter] and [Restorer].
+// A StateMachine may also implement [BatchCompiler], [BatchEvaluator], [Prefetcher], [ChangeRecorder], [StateLister],
+// [TableReporter], [KeyClassifier], [SessionLimitRaiser], [CalendarStepper], [WeightHinter] and [Restorer].
 type StateMachine interface {
 	// BeginPrepare is called once for each entry of the log, before its batches. An entry may have none. Keep
 	// prepare in a field if ApplyBatch needs the time or the rules version.

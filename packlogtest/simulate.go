@@ -73,6 +73,7 @@ type Model func(prepare packlog.PrepareInfo, batch packlog.Batch, results []byte
 //   - Only what Mutate has returned is saved: a write through GetRange.
 //   - The results do not start as zeros: a [packlog.BatchCompiler] that leaves bytes unwritten.
 //   - Change recording is off: a [packlog.ChangeRecorder] whose recording has an effect.
+//   - Batches are evaluated: a [packlog.BatchEvaluator] that omits a key, or whose answer is wrong.
 //   - A restart from a checkpoint: state outside the Store, which ReloadState does not rebuild.
 //   - A rollback to a checkpoint: a derived field that ReloadState does not reset.
 //   - A later wall clock: a call of time.Now or time.Since.

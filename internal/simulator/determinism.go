@@ -80,6 +80,11 @@ func (o *oracle) listExperiments(reloadInterval uint64) []experiment {
 		ignoresChanges: true,
 		beforePrepare:  func(replay *execution, _ *logEntry) { replay.Executor.SetChangeRecording(false) },
 	}, {
+		condition: "if batches are evaluated",
+		likelyCause: "an answer of EvaluateBatches lacks a read key or differs from the results of ApplyBatch, or " +
+			"ApplyBatch omits a key of the WriteSet or has an effect for an answered batch",
+		beforePrepare: func(replay *execution, _ *logEntry) { replay.Executor.RandomizeSchedule(o.takeScheduleSeed()) },
+	}, {
 		condition:   "after a restart from a checkpoint",
 		likelyCause: "state outside the Store; move that field into an array, or rebuild it in ReloadState",
 		beforePrepare: func(replay *execution, entry *logEntry) {

@@ -32,7 +32,7 @@ func (s *simulation) measureState() {
 	}
 }
 
-// newState returns an empty state, which Run closes.
+// newState returns an empty state with serial execution, which Run closes.
 func (s *simulation) newState() *replay.State {
 	options := arraystore.Options{
 		ChunkSize:       max(s.parameters.chunkSize, min(s.stateSize/maxChunkCount, arraystore.DefaultChunkSize)),
@@ -43,10 +43,18 @@ func (s *simulation) newState() *replay.State {
 	application := s.parameters.application
 	state, err := replay.NewCustomState(application, application.DefaultLimits, s.parameters.session, options)
 	requireNoError(err, "create a state")
+	state.Executor.UsePool(nil)
 	if !options.UseHeap {
 		s.mappedStates = append(s.mappedStates, state)
 	}
 	return state
+}
+
+// takeScheduleSeed returns a new argument of RandomizeSchedule. It leaves the simulation's random numbers alone, so
+// that a seed has the same faults with any schedule.
+func (s *simulation) takeScheduleSeed() uint64 {
+	s.scheduleSeed += 1 << 32
+	return s.scheduleSeed | 1<<63
 }
 
 // outcome is everything that the execution of one prepare makes observable.

@@ -150,6 +150,7 @@ func (n *replicaNode) openCore() (err error) {
 	}
 	config.Limits.Protocol.RulesVersions.Max = n.getMaxRulesVersion()
 	state := n.newState()
+	state.Executor.RandomizeSchedule(n.takeScheduleSeed())
 	n.machine = state.Machine
 	if err := n.openFeed(state.Executor); err != nil {
 		return err

@@ -89,6 +89,7 @@ func Run(seed uint64, options Options) (result Result, err error) {
 		return Result{}, fmt.Errorf("seed %d: %w", seed, err)
 	}
 	defer s.releaseResources()
+	s.scheduleSeed += seed
 	s.hasDatagrams, s.damagesMemory = seed >= firstDatagramSeed, options.DamagesMemory
 	if options.HasRegions {
 		s.drawRegions()
@@ -131,6 +132,8 @@ type simulation struct {
 	// damagesMemory and outvotedCount are the fields of Options and Result.
 	damagesMemory bool
 	outvotedCount int
+	// scheduleSeed belongs to takeScheduleSeed.
+	scheduleSeed uint64
 	// commonClockOffset is an error of all wall clocks.
 	commonClockOffset time.Duration
 

@@ -10,6 +10,8 @@ import (
 	"flag"
 	"log"
 	"time"
+
+	"github.com/palomar-seats/packlog/internal/platform/workerpool"
 )
 
 var (
@@ -20,6 +22,7 @@ var (
 
 	prepareSize = flag.Int("prepare-size", 0,
 		"merge prepares up to this number of requests, as a primary with a backlog does; 0 keeps the recorded ones")
+	workerCount = flag.Int("workers", workerpool.GetDefault().GetWorkerCount(), "size of the pool of workers")
 	isPipelined = flag.Bool("pipeline", true, "give the stages their own threads, as a replica with a backlog does")
 	hasFeed     = flag.Bool("feed", false, "record the changes, as a replica with a consumer does")
 	profilePath = flag.String("cpu-profile", "", "file for a CPU profile of the timed prepares")

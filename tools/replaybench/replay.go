@@ -16,6 +16,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/execution/executor"
 	"github.com/palomar-seats/packlog/internal/execution/replay"
+	"github.com/palomar-seats/packlog/internal/platform/workerpool"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/ticketing"
 )
@@ -32,15 +33,15 @@ type job struct {
 }
 
 // stageTimes has the elapsed time of each stage, without its waits for the other stages.
-type stageTimes struct{ decode, admit, apply, encode time.Duration }
+type stageTimes struct{ decode, admit, apply, finish, encode time.Duration }
 
 // replayer runs the stages as the primary does.
 type replayer struct {
 	state         *replay.State
 	checksDigests bool
-	failure       error // It belongs to the apply stage.
 	times         stageTimes
-	// These belong to the encode stage.
+	// These belong to the last stage.
+	failure                   error
 	resultsHasher, feedHasher xxh3.Hasher
 }
 
@@ -55,34 +56,40 @@ func (r *replayer) decodeAndAdmit(j *job) {
 
 func (r *replayer) applyPrepare(j *job) {
 	start := time.Now()
-	if r.checksDigests && r.failure == nil {
-		r.failure = r.state.CheckLoggedResults(&j.prepare.PrepareHeader)
-	}
-	r.state.Executor.Apply(&j.task)
-	if r.state.Head = j.prepare.PrepareHeader; *hasFeed {
+	r.state.Executor.ApplyRequests(&j.task)
+	if *hasFeed {
 		j.changes = r.state.Executor.SwapChanges(j.changes)
 	}
 	r.times.apply += time.Since(start)
 }
 
-func (r *replayer) encodeResults(j *job) {
+func (r *replayer) finishAndEncode(j *job) {
 	start := time.Now()
+	if r.checksDigests && r.failure == nil {
+		r.failure = r.state.CheckLoggedResults(&j.prepare.PrepareHeader)
+	}
+	r.state.Executor.FinishReplies(&j.task)
+	r.state.Head = j.prepare.PrepareHeader
+	finishTime := time.Since(start)
 	packs := r.state.Executor.EncodeResults(&j.task, j.resultBuffer)
-	r.times.encode += time.Since(start)
+	r.times.finish += finishTime
+	r.times.encode += time.Since(start) - finishTime
 	for _, pack := range packs {
 		_, _ = r.resultsHasher.Write(pack.Bytes) // It cannot fail.
 	}
 	_, _ = r.feedHasher.Write(j.changes.Records)
 }
 
-func newJob() *job { return &job{resultBuffer: make([]byte, 0, wire.MaxPackSize)} }
+func newJob() *job {
+	return &job{task: executor.Task{HasBacklog: *isPipelined}, resultBuffer: make([]byte, 0, wire.MaxPackSize)}
+}
 
 func (r *replayer) runSerially(prepares []*wire.Prepare) {
 	j := newJob()
 	for _, j.prepare = range prepares {
 		r.decodeAndAdmit(j)
 		r.applyPrepare(j)
-		r.encodeResults(j)
+		r.finishAndEncode(j)
 	}
 }
 
@@ -99,7 +106,7 @@ func (r *replayer) runPipeline(prepares []*wire.Prepare) {
 		return output
 	}
 	input := make(chan *job, pipelineDepth)
-	output := startStage(startStage(startStage(input, r.decodeAndAdmit), r.applyPrepare), r.encodeResults)
+	output := startStage(startStage(startStage(input, r.decodeAndAdmit), r.applyPrepare), r.finishAndEncode)
 	for index, prepare := range prepares {
 		var j *job
 		if index < pipelineDepth {
@@ -134,6 +141,7 @@ func replayRecording(directory string) error {
 		return err
 	}
 	defer state.Close()
+	state.Executor.UsePool(workerpool.New(*workerCount))
 	state.Executor.SetChangeRecording(*hasFeed)
 	r := &replayer{state: state, checksDigests: *prepareSize == 0}
 	r.runSerially(setup)
@@ -167,9 +175,12 @@ func (r *replayer) timePrepares(prepares []*wire.Prepare) error {
 	elapsed, cpuTime := time.Since(start), getCPUTime()-startCPUTime
 	count := float64(countRequests(prepares...).requestCount)
 	divide := func(total time.Duration) float64 { return float64(total) / count }
-	fmt.Printf("%.0f requests, %.0f per prepare; ns per request: decode %.0f, admit %.0f, apply %.0f, encode %.0f, "+
-		"CPU %.0f; %.0f requests/s\n", count, count/float64(len(prepares)), divide(r.times.decode),
-		divide(r.times.admit), divide(r.times.apply), divide(r.times.encode), divide(cpuTime), count/elapsed.Seconds())
+	fmt.Printf("%.0f requests, %.0f per prepare, %.0f%% evaluated; ", count, count/float64(len(prepares)),
+		100*float64(r.state.Executor.GetStatistics().EvaluatedBatchCount)/count)
+	fmt.Printf("ns per request: decode %.0f, admit %.0f, apply %.0f, finish %.0f, encode %.0f, CPU %.0f; ",
+		divide(r.times.decode), divide(r.times.admit), divide(r.times.apply), divide(r.times.finish),
+		divide(r.times.encode), divide(cpuTime))
+	fmt.Printf("%.0f requests/s\n", count/elapsed.Seconds())
 	return r.failure
 }
 

@@ -22,18 +22,6 @@ const (
 	resultSizeDivisor = 3
 )
 
-// executionMode is the number of workers that share the stages of a job.
-type executionMode int
-
-const (
-	// executionSerial runs all stages on WorkerApply.
-	executionSerial executionMode = iota + 1
-	// executionPipelined decodes on WorkerDecode and applies on WorkerApply. It encodes no results.
-	executionPipelined
-	// executionPipelinedWithResults also encodes results, on WorkerEncode.
-	executionPipelinedWithResults
-)
-
 // executionProgress describes the state after the last prepare that is both executed and committed.
 type executionProgress struct {
 	applied wire.PrepareHeader
@@ -78,8 +66,9 @@ type executionPipeline struct {
 	jobCount int
 	// jobBytes is the decoded size of the prepares of those jobs.
 	jobBytes uint64
-	// mode is the same for all jobs in flight, because one on fewer workers would overtake the others.
-	mode executionMode
+	// usesPipeline says that the jobs pass through WorkerDecode, WorkerApply and WorkerEncode, instead of WorkerApply
+	// alone. It is the same for all jobs in flight, because one on fewer workers would overtake the others.
+	usesPipeline bool
 	// isSnapshotPending blocks later jobs, because their AdmitBatches would alter the snapshot.
 	isSnapshotPending bool
 	idleJobs          []*executionJob
@@ -102,7 +91,7 @@ func (e *executionPipeline) canStartJob() bool {
 	return !e.isSuspended && !e.isSnapshotPending && e.jobCount < maxExecutionJobCount
 }
 
-func (e *executionPipeline) isPipelined() bool { return e.mode >= executionPipelined }
+func (e *executionPipeline) isPipelined() bool { return e.usesPipeline }
 
 // isStateCommitted reports whether store holds exactly the state after applied.
 func (e *executionPipeline) isStateCommitted() bool {
@@ -151,25 +140,29 @@ func (j *executionJob) apply() {
 	if e.changeRecorder != nil {
 		e.changeRecorder.BeginApply(&j.prepare.PrepareHeader)
 	}
-	e.executor.Apply(&j.task)
+	e.executor.ApplyRequests(&j.task)
 	if e.changeRecorder != nil {
 		j.changes = e.changeRecorder.FinishApply(&j.prepare.PrepareHeader)
 	}
-	j.deadline, j.statistics = e.executor.GetNextDeadline(), e.executor.GetStatistics()
+	j.deadline = e.executor.GetNextDeadline()
+	e.executor.CollectApplyStatistics(&j.statistics)
 	j.systemState, j.systemOpError = e.executor.GetSystemState(), j.task.GetSystemOpError()
+}
+
+func (j *executionJob) finishAndEncode() {
+	e := j.pipeline
+	e.executor.FinishReplies(&j.task)
+	e.executor.CollectReplyStatistics(&j.statistics)
 	if j.isCheckpointing {
 		j.checkpoint.beginSnapshot(e.store, j.statistics.ResultsDigest)
 	}
-}
-
-func (j *executionJob) encode() {
-	j.results = j.pipeline.executor.EncodeResults(&j.task, j.resultBuffer)
+	j.results = e.executor.EncodeResults(&j.task, j.resultBuffer)
 }
 
 func (j *executionJob) runAllStages() {
 	j.decodeAndAdmit()
 	j.apply()
-	j.encode()
+	j.finishAndEncode()
 }
 
 // executePrepares starts the execution of every prepare that the limits allow. Even a small prepare may take longer
@@ -187,29 +180,18 @@ func (e *executionPipeline) executePrepares() {
 		if e.checkpoints.awaitsConfirmation() && e.checkpoints.isCheckpointOp(prepare) && !e.isStateCommitted() {
 			return // A job in flight may confirm the checkpoint that prepare would discard.
 		}
-		mode := e.selectExecutionMode(e.jobBytes + last.Offset - e.submitted.Offset)
-		if e.jobCount > 0 && mode != e.mode {
+		hasBacklog := e.jobBytes+last.Offset-e.submitted.Offset >= e.limits.StagedExecutionBytes
+		isPipelined := hasBacklog || e.usesPipeline && e.jobCount > 1
+		if e.jobCount > 0 && isPipelined != e.usesPipeline {
 			return // The mode changes once the jobs in flight have completed.
 		}
-		e.mode = mode
+		e.usesPipeline = isPipelined
 		job := e.beginJob(prepare)
-		if mode == executionSerial {
-			e.environment.Submit(job.done, job.serialStages...)
+		if job.task.HasBacklog = hasBacklog; isPipelined {
+			e.environment.Submit(job.done, job.pipelinedStages...)
 		} else {
-			e.environment.Submit(job.done, job.pipelinedStages[:mode]...)
+			e.environment.Submit(job.done, job.serialStages...)
 		}
-	}
-}
-
-func (e *executionPipeline) selectExecutionMode(backlogBytes uint64) executionMode {
-	isPipelineBusy := e.isPipelined() && e.jobCount > 1
-	switch {
-	case backlogBytes < e.limits.StagedExecutionBytes && !isPipelineBusy:
-		return executionSerial
-	case e.protocol.IsPrimary():
-		return executionPipelinedWithResults
-	default:
-		return executionPipelined
 	}
 }
 
@@ -252,7 +234,7 @@ func (e *executionPipeline) acquireJob() (job *executionJob) {
 	job.done = e.skipAfterFailure(job.complete)
 	job.serialStages = []JobStage{{WorkerApply, job.runAllStages}}
 	job.pipelinedStages = []JobStage{
-		{WorkerDecode, job.decodeAndAdmit}, {WorkerApply, job.apply}, {WorkerEncode, job.encode},
+		{WorkerDecode, job.decodeAndAdmit}, {WorkerApply, job.apply}, {WorkerEncode, job.finishAndEncode},
 	}
 	return job
 }

@@ -58,4 +58,17 @@ func (e *Executor) AdmitBatches(task *Task) {
 		}
 	}
 	task.sessions = e.summarizeSessions()
+	task.predictEventOffsets()
+}
+
+// predictEventOffsets assumes that every idempotency key is new, and that no request is fenced.
+func (t *Task) predictEventOffsets() {
+	offset := uint32(0)
+	for index := range t.batches {
+		t.offsets[index].event = offset
+		if batch := &t.batches[index]; batch.isAlwaysExecuted() || batch.kind == multibatch.KindKeyedRequest {
+			offset += uint32(batch.eventCount)
+		}
+	}
+	t.offsets[len(t.batches)].event = offset
 }

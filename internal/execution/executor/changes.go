@@ -38,7 +38,7 @@ func (e *Executor) beginChanges(task *Task) {
 	e.changes.truncate()
 	e.isRecordingEvents = e.isRecording && task.hasEventChanges
 	isDigesting := !task.hasEventChanges &&
-		(e.hasLegacyDigest && e.isDigestingReplies || e.digestsRecords && task.rulesVersion >= wire.RulesVersion3)
+		(e.hasLegacyDigest && task.isDigestingReplies || e.digestsRecords && task.rulesVersion >= wire.RulesVersion3)
 	if isDigesting != e.isDigestingRecords {
 		e.isDigestingRecords = isDigesting
 		e.SetChangeRecording(e.isRecording)
@@ -46,13 +46,16 @@ func (e *Executor) beginChanges(task *Task) {
 }
 
 // finishChanges follows the last batch of a prepare.
-func (e *Executor) finishChanges() {
+func (e *Executor) finishChanges(task *Task) {
+	if e.isRecordingEvents {
+		e.recordEvents(task)
+	}
 	if !e.isDigestingRecords {
 		return
 	}
 	e.changes.Records = e.swapRecords(e.changes.Records)
 	if e.hashRecords(); e.recordsSize > 0 {
-		e.addHashToDigest(e.recordsHasher.Sum64())
+		task.recordsHash, task.hasRecordsHash = e.recordsHasher.Sum64(), true
 		e.recordsHasher.Reset()
 		e.recordsSize = 0
 	}
@@ -107,17 +110,23 @@ func (e *Executor) CanListState() bool {
 	return isLister
 }
 
-// recordEvents records batch if it was applied and is no query. It returns events without the prefix that belongs to
-// batch.
-func (e *Executor) recordEvents(batch *decodedBatch, events, results []byte) []byte {
-	if batch.kind == multibatch.KindOpenSession || batch.kind == multibatch.KindNameActor {
-		return events
+// recordEvents records each request that was applied.
+func (e *Executor) recordEvents(task *Task) {
+	events := task.events
+	if e.machine.compiler == nil {
+		events = task.commands
 	}
-	size := int(batch.eventCount) * packlog.EventSize
-	isRequest := batch.kind == multibatch.KindRequest || batch.kind == multibatch.KindKeyedRequest
-	if isRequest && batch.status == multibatch.StatusApplied && !batch.isFenced {
-		e.changes.Records = append(e.changes.Records, events[:size]...)
-		e.changes.Results = append(e.changes.Results, results...)
+	for index := range task.batches {
+		batch := &task.batches[index]
+		if batch.kind == multibatch.KindOpenSession || batch.kind == multibatch.KindNameActor {
+			continue
+		}
+		size := int(batch.eventCount) * packlog.EventSize
+		isRequest := batch.kind == multibatch.KindRequest || batch.kind == multibatch.KindKeyedRequest
+		if isRequest && batch.status == multibatch.StatusApplied && !batch.isFenced {
+			e.changes.Records = append(e.changes.Records, events[:size]...)
+			e.changes.Results = append(e.changes.Results, task.getResults(index)...)
+		}
+		events = events[size:]
 	}
-	return events[size:]
 }

@@ -1,22 +1,23 @@
 // Package executor runs prepares against the session tables and a state
 // machine, and encodes one result pack per pack.
 //
-// A prepare passes through four stages: Decode, AdmitBatches, Apply and EncodeResults. Each takes
-// the prepares in log order and may have its own goroutine. AdmitBatches and Apply write replicated
-// state, so a snapshot needs both at the same op. Execute runs all stages in turn.
+// A prepare passes through five stages: Decode, AdmitBatches, ApplyRequests, FinishReplies and EncodeResults. Each
+// takes the prepares in log order and may have its own goroutine. The middle three write separate arrays of the
+// replicated state, so a snapshot needs all at the same op. Execute runs all stages in turn.
+//
+// Decode, ApplyRequests and EncodeResults share a large prepare with a pool of workers. No result depends on that.
 package executor
 
 import (
 	"fmt"
 	"sync/atomic"
 
-	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/cpu"
 
 	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/execution/session"
 	"github.com/palomar-seats/packlog/internal/execution/system"
-	"github.com/palomar-seats/packlog/internal/platform/prefetch"
+	"github.com/palomar-seats/packlog/internal/platform/workerpool"
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -33,6 +34,8 @@ type Statistics struct {
 	BatchCount   uint64 `json:"batch_count"`
 	// EventCount counts the events that the state machine executed.
 	EventCount uint64 `json:"event_count"`
+	// EvaluatedBatchCount counts the batches that a packlog.BatchEvaluator answered. It differs between replicas.
+	EvaluatedBatchCount uint64 `json:"-"`
 	// StatusCounts counts batches by multibatch.Status.
 	StatusCounts [multibatch.StatusLimit]uint64 `json:"status_counts"`
 
@@ -49,39 +52,27 @@ type Statistics struct {
 	ResultsDigest uint64 `json:"-"`
 }
 
-// Executor applies prepares in log order. Each stage allows one caller at a time. GetNextDeadline and
-// GetStatistics belong to the Apply stage.
+// Executor applies prepares in log order. Each stage allows one caller at a time.
 type Executor struct {
 	sessions *session.Table
-	replies  session.Replies
 	keys     *session.KeyTable
 	system   *system.Table
 	machine  machine
+	schedule schedule
 	task     Task // For Execute.
 
 	usesCatalogLineage bool // Set by UseCatalogLineage.
 	catalogLineage     atomic.Pointer[changestream.Lineage]
 
-	// Each stage has its own cache lines. Its buffers hold one pack, so they stay in the CPU cache.
-	decoder              multibatch.PackDecoder
-	_                    cpu.CacheLinePad
-	statistics           Statistics
-	appliedSessions      sessionSummary
-	isRecording          bool
-	isRecordingEvents    bool                      // isRecording and Task.hasEventChanges, for the current prepare.
-	changes              Changes                   // Of the current prepare.
-	resultsDigest        *arraystore.Array[uint64] // nil without AddResultsDigest.
-	hasLegacyDigest      bool                      // Set by AddResultsDigestFromRules3.
-	isDigestingReplies   bool                      // For the current prepare.
-	isDigestingResults   bool                      // For the current prepare.
-	digestsRecords       bool                      // Set by AddRecordsToDigest.
-	isDigestingRecords   bool                      // For the current prepare.
-	recordsHasher        xxh3.Hasher               // Has the recordsSize bytes of the current prepare so far.
-	recordsSize          int
-	prefetchQueue        prefetch.Queue
-	prefetchedResultsEnd int
-	_                    cpu.CacheLinePad
-	builder              multibatch.ResultBuilder
+	hasLegacyDigest bool // Set by AddResultsDigestFromRules3.
+	digestsRecords  bool // Set by AddRecordsToDigest.
+
+	// Each stage has its own cache lines.
+	decoding decodeStage
+	applyStage
+	_         cpu.CacheLinePad
+	finishing finishStage
+	encoding  encodeStage
 }
 
 // New adds the session tables and the system state to store. It panics unless limits.Validate accepts the limits.
@@ -92,11 +83,13 @@ func New(store *arraystore.Store, limits session.Limits, stateMachine packlog.St
 	sessions := session.NewTable(store, limits)
 	e := &Executor{
 		sessions: sessions,
-		replies:  sessions.GetReplies(),
 		keys:     session.NewKeyTable(store, limits),
 		system:   system.NewTable(store),
 		machine:  newMachine(stateMachine),
 	}
+	e.finishing.replies = sessions.GetReplies()
+	e.decoding.job, e.evaluation.job, e.encoding.job = e.decodePacks, e.evaluateBatches, e.encoding.encodePacks
+	e.UsePool(workerpool.GetDefault())
 	e.appliedSessions = e.summarizeSessions()
 	return e
 }
@@ -104,11 +97,11 @@ func New(store *arraystore.Store, limits session.Limits, stateMachine packlog.St
 // AddResultsDigest adds a hash of all results to the state, so that replicas whose state machines have given
 // different results have different state hashes. It follows New.
 func (e *Executor) AddResultsDigest(store *arraystore.Store) {
-	e.resultsDigest = arraystore.NewArray[uint64](store, ResultsDigestArrayID, 1)
+	e.finishing.digest = arraystore.NewArray[uint64](store, ResultsDigestArrayID, 1)
 }
 
 // HasResultsDigest reports whether AddResultsDigest was called.
-func (e *Executor) HasResultsDigest() bool { return e.resultsDigest != nil && !e.hasLegacyDigest }
+func (e *Executor) HasResultsDigest() bool { return e.finishing.digest != nil && !e.hasLegacyDigest }
 
 // AddResultsDigestFromRules3 replaces AddResultsDigest for an application whose checkpoints have no digest before
 // wire.RulesVersion3. From wire.RulesVersion4 on it covers the records, as after AddRecordsToDigest.
@@ -119,7 +112,7 @@ func (e *Executor) AddResultsDigestFromRules3(store *arraystore.Store) {
 
 // OmitCachedReplies saves their memory in a state that answers no client and takes no snapshot. Their content does
 // not decide which requests are applied. It precedes the loading of a checkpoint.
-func (e *Executor) OmitCachedReplies() { e.replies.Omit() }
+func (e *Executor) OmitCachedReplies() { e.finishing.replies.Omit() }
 
 // Execute runs all stages of a prepare. With hasReplies it returns one result pack per
 // pack, in order; the caller owns them.
@@ -130,122 +123,14 @@ func (e *Executor) Execute(prepare *wire.Prepare, hasReplies bool) []ResultPack 
 	return e.EncodeResults(&e.task, nil)
 }
 
-// Apply is the third stage: it executes an admitted prepare and leaves its results in task.
+// Apply runs ApplyRequests and FinishReplies.
 func (e *Executor) Apply(task *Task) {
-	defer e.machine.annotatePanic(task.info.Op)
-	e.prefetchStart(task)
-	e.applySystemPart(task)
-	e.replies.ReleaseSegments(task.releasedSegments)
-	e.keys.BeginPrepare(task.header.Timestamp, task.rulesVersion)
-	e.isDigestingResults = e.HasResultsDigest() || e.hasLegacyDigest && task.rulesVersion >= wire.RulesVersion3
-	e.isDigestingReplies = e.isDigestingResults && task.rulesVersion >= wire.RulesVersion4
-	e.beginChanges(task)
-	if e.machine.checksumReceiver != nil {
-		e.machine.checksumReceiver.SetPrepareChecksum(task.header.Checksum)
-	}
-	e.machine.BeginPrepare(task.info)
-	e.machine.applyCalendarStep(task.header.CalendarStep)
-	if task.header.HasSystemOp() && task.systemOp.IsPromotion() && e.machine.promotionObserver != nil {
-		e.machine.promotionObserver.ApplyPromotion()
-	}
-
-	commandsStart, resultsOffset, openings, events := uint32(0), 0, task.openings, task.events
-	actorNames := task.actorNames
-	for index := range task.batches {
-		if index%batchesPerRecordsHash == batchesPerRecordsHash-1 {
-			e.hashUnusedRecords()
-		}
-		if index%batchesPerPrefetch == 0 {
-			e.prefetchAhead(task, index, int(commandsStart), resultsOffset)
-		}
-		batch := &task.batches[index]
-		size := batch.getResultsSize()
-		results := task.results[resultsOffset:][:size:size]
-		if e.machine.actorObserver != nil {
-			e.machine.actorObserver.SetActor(batch.Actor, &task.actorLimits[batch.limitsIndex])
-		}
-		switch commands := task.commands[commandsStart:batch.commandsEnd:batch.commandsEnd]; {
-		case batch.kind == multibatch.KindOpenSession:
-			multibatch.PutOpenSessionResult(results, openings[0].session)
-			openings = openings[1:]
-		case batch.kind == multibatch.KindNameActor:
-			clear(results)
-			e.machine.setActorName(&actorNames[0])
-			actorNames = actorNames[1:]
-		case task.isLimitRaise(index):
-			e.applyLimitRaise(batch, task.raises[index], commands, results)
-		case batch.isFence() && task.rulesVersion >= wire.RulesVersion5:
-			e.applyFence(batch, commands, results)
-		case e.isFenced(task, index):
-			e.applyFencedBatch(batch, commands, results)
-		default:
-			e.applyBatch(batch, commands, results)
-		}
-		if e.isDigestingReplies &&
-			(batch.status != multibatch.StatusApplied || batch.kind == multibatch.KindOpenSession) {
-			e.addReplyToDigest(batch, index, results)
-		}
-		if e.isRecordingEvents {
-			events = e.recordEvents(batch, events, results)
-		}
-		if task.hasReplies && batch.status.HasResults() {
-			resultsOffset += size
-		}
-		commandsStart = batch.commandsEnd
-		if batch.getCheckedFenceID() == 0 {
-			e.statistics.StatusCounts[batch.status]++
-		}
-	}
-
-	e.finishChanges()
-	e.appliedSessions = task.sessions
-	e.statistics.PrepareCount++
-	e.statistics.PackCount += uint64(len(task.packs))
-	e.statistics.BatchCount += uint64(len(task.batches) + task.malformedBatchCount)
-	e.statistics.StatusCounts[multibatch.StatusMalformed] += uint64(task.malformedBatchCount)
-}
-
-func (e *Executor) applyBatch(batch *decodedBatch, commands, results []byte) {
-	switch {
-	case batch.isNewRequest():
-		e.cacheReply(batch, results, e.executeCommands(batch, commands, results))
-	case batch.status == multibatch.StatusDuplicate:
-		batch.status = e.readCachedReply(batch, results)
-	case batch.kind == multibatch.KindKeyedRequest:
-		batch.status = e.applyKeyedBatch(batch, commands, results)
-	case batch.kind == multibatch.KindQuery:
-		e.executeCommands(batch, commands, results)
-	}
-}
-
-func (e *Executor) applyKeyedBatch(batch *decodedBatch, commands, results []byte) multibatch.Status {
-	class := e.machine.classifier.ClassifyBatch(batch.describe(commands))
-	status := e.keys.Admit(&batch.Request, results, class, batch.isExpired)
-	if status != multibatch.StatusApplied {
-		return status
-	}
-	if e.machine.keyObserver != nil {
-		e.machine.keyObserver.ObserveKeyedBatch(batch.describe(commands), e.keys.GetNewKeyExpiry())
-	}
-	e.executeCommands(batch, commands, results)
-	status = e.keys.Record(&batch.Request, results, class, e.machine.classifier.HasSuccess(results))
-	if status == multibatch.StatusUnrecorded && e.machine.keyObserver != nil {
-		e.machine.keyObserver.RevertRejections()
-	}
-	return status
-}
-
-func (e *Executor) executeCommands(batch *decodedBatch, commands, results []byte) (resultsHash uint64) {
-	if e.machine.compiler == nil {
-		clear(results)
-	}
-	e.machine.ApplyBatch(batch.describe(commands), results)
-	e.statistics.EventCount += uint64(batch.eventCount)
-	return e.addToDigestIfEnabled(results)
+	e.ApplyRequests(task)
+	e.FinishReplies(task)
 }
 
 // GetNextDeadline returns the logged time, in Unix nanoseconds, from which a prepare
-// has expiry work to do, or 0. It stays in the past while bounded work remains.
+// has expiry work to do, or 0. It stays in the past while bounded work remains. It belongs to ApplyRequests.
 func (e *Executor) GetNextDeadline() (earliest int64) {
 	deadlines := [...]int64{e.appliedSessions.deadline, e.keys.GetNextDeadline(), e.machine.getDeadlineNanoseconds()}
 	for _, deadline := range deadlines {
@@ -265,14 +150,26 @@ func (e *Executor) Reload() {
 	e.machine.ReloadState()
 }
 
-// GetStatistics returns the current statistics.
-func (e *Executor) GetStatistics() Statistics {
-	statistics := &e.statistics
+// GetStatistics returns the current statistics. It must not overlap with ApplyRequests or FinishReplies.
+func (e *Executor) GetStatistics() (statistics Statistics) {
+	e.CollectApplyStatistics(&statistics)
+	e.CollectReplyStatistics(&statistics)
+	return statistics
+}
+
+// CollectApplyStatistics sets the fields that CollectReplyStatistics does not. It belongs to the ApplyRequests stage.
+func (e *Executor) CollectApplyStatistics(statistics *Statistics) {
+	statistics.PrepareCount, statistics.PackCount = e.counts.prepareCount, e.counts.packCount
+	statistics.BatchCount, statistics.EventCount = e.counts.batchCount, e.counts.eventCount
+	statistics.EvaluatedBatchCount = e.counts.evaluatedBatchCount
 	statistics.SessionCount = e.appliedSessions.sessionCount
 	statistics.ReplyCacheBytes = e.appliedSessions.replyCacheBytes
 	statistics.KeyTableBytes = e.keys.GetUsedBytes()
 	statistics.HasUnsettledGap = e.machine.stepper != nil && e.machine.stepper.HasUnsettledGap()
-	statistics.ResultsDigest = e.GetResultsDigest()
 	e.collectTableUsages(statistics)
-	return *statistics
+}
+
+// CollectReplyStatistics sets StatusCounts and ResultsDigest. It belongs to the FinishReplies stage.
+func (e *Executor) CollectReplyStatistics(statistics *Statistics) {
+	statistics.StatusCounts, statistics.ResultsDigest = e.finishing.statusCounts, e.GetResultsDigest()
 }

@@ -33,7 +33,7 @@ func (e *Executor) applyFence(batch *decodedBatch, commands, results []byte) {
 	batch.isFenced, batch.status = true, e.keys.Admit(&batch.Request, results, class, false)
 	if batch.status == multibatch.StatusApplied {
 		clear(results)
-		e.addToDigestIfEnabled(results)
+		batch.hasNewResults = true
 		batch.status = e.keys.Record(&batch.Request, results, class, true)
 	}
 }
@@ -43,20 +43,11 @@ func (e *Executor) applyFencedBatch(batch *decodedBatch, commands, results []byt
 	batch.isFenced, batch.isExpired = true, true
 	if batch.isNewRequest() {
 		clear(results)
-		e.cacheReply(batch, results, e.addToDigestIfEnabled(results))
 		return
 	}
 	e.applyBatch(batch, commands, results)
 	if batch.kind == multibatch.KindKeyedRequest && batch.status == multibatch.StatusExpired {
 		clear(results)
-		batch.status = multibatch.StatusApplied
-		e.addToDigestIfEnabled(results)
+		batch.status, batch.hasNewResults = multibatch.StatusApplied, true
 	}
-}
-
-func (e *Executor) addToDigestIfEnabled(results []byte) (resultsHash uint64) {
-	if !e.isDigestingResults {
-		return 0
-	}
-	return e.addToDigest(results)
 }

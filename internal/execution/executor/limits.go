@@ -5,8 +5,6 @@ import (
 
 	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/execution/system"
-	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
-	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 // AdmitBatches runs ahead of Apply by a varying number of prepares, so it cannot use a limit that the state
@@ -18,18 +16,6 @@ type limitRaise struct {
 	limit   packlog.SessionLimit
 	value   uint64
 	outcome packlog.RaiseOutcome
-}
-
-// decodeLimitRaise adds a privileged batch to task.raises if it raises a limit.
-func (e *Executor) decodeLimitRaise(task *Task, batchIndex int, batch *multibatch.Batch) {
-	limit, value := e.machine.raiser.ParseLimitRaise(batch.Events)
-	if limit == 0 || task.rulesVersion == wire.RulesVersion0 {
-		return
-	}
-	if task.raises == nil {
-		task.raises = map[int]*limitRaise{}
-	}
-	task.raises[batchIndex] = &limitRaise{limit: limit, value: value}
 }
 
 // isLimitRaise reports whether an admitted batch is a session's new request that raises a limit.
@@ -71,16 +57,11 @@ func (e *Executor) applySystemRaise(raise *limitRaise, table string) error {
 }
 
 // applyLimitRaise belongs to the Apply stage.
-func (e *Executor) applyLimitRaise(batch *decodedBatch, raise *limitRaise, commands, results []byte) {
+func (e *Executor) applyLimitRaise(raise *limitRaise, commands, results []byte) {
 	if raise.limit == packlog.LimitKeyTableBytes {
 		raise.outcome = e.keys.RaiseLimit(raise.value)
 	}
 	clear(results)
 	e.machine.raiser.ApplyLimitRaise(packlog.Batch{Events: commands, IsPrivileged: true}, results, raise.outcome)
-	var resultsHash uint64
-	if e.isDigestingReplies {
-		resultsHash = e.addToDigest(results)
-	}
-	e.cacheReply(batch, results, resultsHash)
-	e.statistics.EventCount++
+	e.counts.eventCount++
 }

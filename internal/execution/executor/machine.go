@@ -15,6 +15,8 @@ import (
 type machine struct {
 	packlog.StateMachine
 	compiler          packlog.BatchCompiler
+	evaluator         packlog.BatchEvaluator
+	eventCounter      packlog.EventCounter
 	prefetcher        packlog.Prefetcher
 	pipeline          prefetchPipeline
 	classifier        packlog.KeyClassifier
@@ -38,7 +40,7 @@ type promotionObserver interface {
 
 // prefetchPipeline is a state machine that chooses its own distance ahead of the batches, unlike a packlog.Prefetcher.
 type prefetchPipeline interface {
-	// BeginPrefetch gets the commands of a whole prepare. They are valid until the end of its Apply stage.
+	// BeginPrefetch gets the commands of the next batches. They are valid until its next call, or the prepare's end.
 	BeginPrefetch(commands []byte)
 	// PrefetchAhead gets the offset of the next batch in those commands.
 	PrefetchAhead(offset int)
@@ -52,10 +54,16 @@ type partialRecorder interface {
 
 // actorObserver is a state machine that records and limits what each credential does.
 type actorObserver interface {
-	// SetActor precedes each batch.
+	// SetActor precedes each batch. Only batches without limits are evaluated, and those may share a call.
 	SetActor(actor uint32, limits *multibatch.ActorLimits)
 	// SetActorName names the actor of the last SetActor.
 	SetActorName(name *[multibatch.MaxActorNameSize]byte)
+}
+
+func (m *machine) setActor(actor uint32, limits *multibatch.ActorLimits) {
+	if m.actorObserver != nil {
+		m.actorObserver.SetActor(actor, limits)
+	}
 }
 
 func (m *machine) setActorName(name *[multibatch.MaxActorNameSize]byte) {
@@ -80,6 +88,8 @@ type checksumReceiver interface {
 func newMachine(stateMachine packlog.StateMachine) machine {
 	m := machine{StateMachine: stateMachine, classifier: defaultClassifier{}}
 	m.compiler, _ = stateMachine.(packlog.BatchCompiler)
+	m.evaluator, _ = stateMachine.(packlog.BatchEvaluator)
+	m.eventCounter, _ = stateMachine.(packlog.EventCounter)
 	m.prefetcher, _ = stateMachine.(packlog.Prefetcher)
 	m.pipeline, _ = stateMachine.(prefetchPipeline)
 	m.raiser, _ = stateMachine.(packlog.SessionLimitRaiser)

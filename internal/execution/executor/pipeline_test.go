@@ -32,20 +32,22 @@ func (f *fixture) executePipelined(prepares []*wire.Prepare, hasReplies bool) (r
 	go func() {
 		defer close(applied)
 		for task := range admitted {
-			f.Apply(task)
+			f.ApplyRequests(task)
 			f.GetNextDeadline()
-			f.GetStatistics()
+			f.CollectApplyStatistics(new(executor.Statistics))
 			applied <- task
 		}
 	}()
 	for task := range applied {
+		f.FinishReplies(task)
+		f.CollectReplyStatistics(new(executor.Statistics))
 		resultPacks = append(resultPacks, f.EncodeResults(task, nil))
 	}
 	return resultPacks
 }
 
 // The state is on the Go heap, because the race detector ignores mapped memory. Each snapshot is read
-// only after its round, so both writers use the undo log throughout.
+// only after its round, so all writers use the undo log throughout.
 func TestPipelinedStagesMatchSerialExecution(t *testing.T) {
 	const clientCount = 100
 	newHeapFixture := func() *fixture {

@@ -32,12 +32,12 @@ func NewResultsChangedError(op uint64) error {
 		"RulesVersion, keeps state that checkpoints lack, or is not deterministic", ErrResultsChanged, op)
 }
 
-// GetResultsDigest returns the hash of all results so far, or 0 without a digest. It belongs to the Apply stage.
+// GetResultsDigest returns the hash of all results so far, or 0 without a digest. It belongs to FinishReplies.
 func (e *Executor) GetResultsDigest() uint64 {
-	if e.resultsDigest == nil {
+	if e.finishing.digest == nil {
 		return 0
 	}
-	return *e.resultsDigest.Get(0)
+	return *e.finishing.digest.Get(0)
 }
 
 // fixedResultsMachine is a state machine of this module whose results follow from the positions of the events alone.
@@ -47,7 +47,7 @@ type fixedResultsMachine interface{ DeclareFixedResults() }
 // other results. It may be called from any goroutine.
 func (e *Executor) CanResultsDiffer() bool {
 	_, hasFixedResults := e.machine.StateMachine.(fixedResultsMachine)
-	return e.resultsDigest != nil && !hasFixedResults
+	return e.finishing.digest != nil && !hasFixedResults
 }
 
 // NeedsReplayCheck is CanResultsDiffer for an application of another module, whose rules can change with any build.

@@ -1,9 +1,6 @@
 package executor
 
 import (
-	"errors"
-	"slices"
-
 	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/execution/session"
 	"github.com/palomar-seats/packlog/internal/execution/system"
@@ -11,17 +8,12 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
-// ResultPack is the encoded answer to one pack.
-type ResultPack struct {
-	// ID is the ID of the pack; ID.Gateway is the recipient.
-	ID multibatch.PackID
-	// Bytes is the input of multibatch.ResultDecoder.
-	Bytes []byte
-}
-
 // Task carries one prepare through the stages, on one goroutine at a time. The zero
 // value is ready to use. Reuse it: its buffers grow to about the prepare size.
 type Task struct {
+	// HasBacklog says that the next prepare follows at once, so that the workers pay for a smaller one too.
+	HasBacklog bool
+
 	info                packlog.PrepareInfo
 	header              wire.PrepareHeader
 	systemOp            system.Op
@@ -32,24 +24,42 @@ type Task struct {
 	hasEventChanges     bool // The changes are the events with their results.
 	packs               []decodedPack
 	malformedBatchCount int
-	batches             []decodedBatch      // Of the well-formed packs.
-	commands            []byte              // The compiled events of all batches.
-	events              []byte              // The original ones, if hasEventChanges.
-	openings            []sessionOpening    // One per batch of multibatch.KindOpenSession.
-	raises              map[int]*limitRaise // By index in batches. It is nil in nearly every task.
-	sessions            sessionSummary
-	releasedSegments    session.SegmentRange
-	actorLimits         []multibatch.ActorLimits            // See decodedBatch.limitsIndex. Element 0 is zero.
-	actorNames          [][multibatch.MaxActorNameSize]byte // One per batch of multibatch.KindNameActor.
-	// results holds those of the batches whose status has results, without gaps. Without hasReplies,
-	// each batch overwrites those of the previous one.
+	decodedBatches
+	sessions         sessionSummary
+	releasedSegments session.SegmentRange
+	// offsets has an element for each batch, and one for their end.
+	offsets []batchOffsets
+	// results has space for those of every batch, even if its status has none.
 	results []byte
+
+	// These say what the digest of the results covers.
+	isDigestingResults, isDigestingReplies, hasRecordsHash bool
+	recordsHash                                            uint64
+}
+
+// decodedBatches is the content of consecutive packs.
+type decodedBatches struct {
+	batches     []decodedBatch                      // Of the well-formed packs.
+	commands    []byte                              // The compiled events of all batches.
+	events      []byte                              // The original ones, if needed and compiled.
+	openings    []sessionOpening                    // One per batch of multibatch.KindOpenSession.
+	raises      map[int]*limitRaise                 // By index in batches. It is nil in nearly every task.
+	actorLimits []multibatch.ActorLimits            // See decodedBatch.limitsIndex. Element 0 is zero.
+	actorNames  [][multibatch.MaxActorNameSize]byte // One per batch of multibatch.KindNameActor.
 }
 
 type decodedPack struct {
 	id          multibatch.PackID
 	batchCount  int
 	isMalformed bool
+	// firstBatch is an index of Task.batches.
+	firstBatch int
+}
+
+// batchOffsets locates the start of a batch.
+type batchOffsets struct {
+	results uint32 // In Task.results.
+	event   uint32 // See Task.predictEventOffsets.
 }
 
 type sessionOpening struct {
@@ -62,19 +72,25 @@ type decodedBatch struct {
 	session.Request
 	location session.ReplyLocation
 	// commandsEnd is the offset in Task.commands at which the next batch starts.
-	commandsEnd  uint32
-	limitsIndex  uint32 // In Task.actorLimits.
-	kind         multibatch.Kind
-	eventCount   uint8
-	isPrivileged bool
-	channel      uint8
-	isExpired    bool              // The deadline of its pack has passed.
-	isFenced     bool              // Apply sets it.
-	status       multibatch.Status // AdmitBatches sets it, and Apply corrects it for a duplicate or a key.
+	commandsEnd   uint32
+	limitsIndex   uint32 // In Task.actorLimits.
+	kind          multibatch.Kind
+	eventCount    uint8
+	isPrivileged  bool
+	channel       uint8
+	isExpired     bool              // The deadline of its pack has passed.
+	isFenced      bool              // ApplyRequests sets it.
+	hasNewResults bool              // ApplyRequests sets it for a batch with a key.
+	status        multibatch.Status // AdmitBatches sets it. Later stages correct it for a key or a duplicate.
 }
 
 func (b *decodedBatch) isNewRequest() bool {
 	return b.kind == multibatch.KindRequest && b.status == multibatch.StatusApplied
+}
+
+// isAlwaysExecuted reports whether only a fence keeps the state machine from an admitted batch.
+func (b *decodedBatch) isAlwaysExecuted() bool {
+	return b.isNewRequest() || b.kind == multibatch.KindQuery
 }
 
 func (b *decodedBatch) describe(commands []byte) packlog.Batch {
@@ -83,38 +99,22 @@ func (b *decodedBatch) describe(commands []byte) packlog.Batch {
 
 func (b *decodedBatch) getResultsSize() int { return int(b.eventCount) * multibatch.ResultSize }
 
-// Decode is the first stage: it decompresses and validates the packs of prepare, and digests and
-// compiles each batch. A malformed pack is skipped whole, and each of its batches gets
-// multibatch.StatusMalformed. hasReplies says whether EncodeResults is to return result packs.
-func (e *Executor) Decode(task *Task, prepare *wire.Prepare, hasReplies bool) {
-	defer e.machine.annotatePanic(prepare.Op)
-	*task = Task{
-		info: DescribePrepare(&prepare.PrepareHeader), header: prepare.PrepareHeader,
-		rulesVersion: prepare.RulesVersion.GetLogPart(), hasReplies: hasReplies,
-		packs: task.packs[:0], batches: task.batches[:0], commands: task.commands[:0],
-		openings: task.openings[:0], results: task.results[:0], events: task.events[:0],
-		actorLimits: append(task.actorLimits[:0], multibatch.ActorLimits{}), actorNames: task.actorNames[:0],
-		hasEventChanges: e.machine.recorder == nil || prepare.Flags&wire.PrepareEventChanges != 0,
+func (t *Task) getResults(index int) []byte {
+	end := t.offsets[index+1].results
+	return t.results[t.offsets[index].results:end:end]
+}
+
+// getCommands returns the commands of the batches from firstIndex up to endIndex, as far as they exist.
+func (t *Task) getCommands(firstIndex, endIndex int) []byte {
+	end := t.getCommandsStart(endIndex)
+	return t.commands[t.getCommandsStart(firstIndex):end:end]
+}
+
+func (t *Task) getCommandsStart(index int) uint32 {
+	if index = min(index, len(t.batches)); index == 0 {
+		return 0
 	}
-	task.decodeSystemOp(prepare)
-	resultsSize := multibatch.MaxEventCount * multibatch.ResultSize
-	for header, pack := range prepare.Packs() {
-		_, batches, err := e.decoder.Decode(pack)
-		if prepare.RulesVersion < wire.RulesVersion2 && slices.ContainsFunc(batches, hasChannel) {
-			err = errors.ErrUnsupported // The decoder of release 0.2 rejects this pack.
-		}
-		task.packs = append(task.packs,
-			decodedPack{id: header.ID, batchCount: header.BatchCount, isMalformed: err != nil})
-		if err != nil {
-			task.malformedBatchCount += header.BatchCount
-			continue
-		}
-		if hasReplies {
-			resultsSize += header.EventCount * multibatch.ResultSize
-		}
-		e.compileBatches(task, batches, header.Deadline.HasPassed(prepare.Timestamp))
-	}
-	task.results = slices.Grow(task.results, resultsSize)[:resultsSize]
+	return t.batches[index-1].commandsEnd
 }
 
 // FillResults sets each byte of the reused result buffer to value, between Decode and Apply. The simulator finds
@@ -123,80 +123,4 @@ func (t *Task) FillResults(value byte) {
 	for index := range t.results {
 		t.results[index] = value
 	}
-}
-
-func hasChannel(batch multibatch.Batch) bool { return batch.Channel != 0 }
-
-func (e *Executor) compileBatches(task *Task, batches []multibatch.Batch, isExpired bool) {
-	firstIndex, commands := len(task.batches), task.commands
-	task.batches = slices.Grow(task.batches, len(batches))[:firstIndex+len(batches)]
-	for index := range batches {
-		batch, decoded := &batches[index], &task.batches[firstIndex+index]
-		switch {
-		case batch.Kind == multibatch.KindOpenSession:
-			task.openings = append(task.openings,
-				sessionOpening{secretHash: batch.GetSecretHash(), isProvisional: batch.IsProvisional()})
-		case batch.Kind == multibatch.KindNameActor:
-			task.actorNames = append(task.actorNames, [multibatch.MaxActorNameSize]byte(batch.Events))
-		case len(batch.Events) == 0: // CompileBatch gets only requests and queries.
-		case e.machine.compiler == nil:
-			commands = append(commands, batch.Events...)
-			task.events = commands
-		default:
-			commands = e.machine.compiler.CompileBatch(commands, batch.Events)
-			if task.hasEventChanges {
-				task.events = append(task.events, batch.Events...)
-			}
-		}
-		decoded.Session, decoded.Sequence, decoded.LowestUnanswered = batch.Session, batch.Sequence,
-			batch.LowestUnanswered
-		decoded.Digest, decoded.commandsEnd = multibatch.ComputeEventsDigest(batch.Events), uint32(len(commands))
-		decoded.kind, decoded.eventCount, decoded.isPrivileged = batch.Kind, uint8(batch.GetEventCount()),
-			batch.Privileged
-		decoded.isExpired, decoded.isFenced, decoded.channel = isExpired, false, batch.Channel
-		decoded.Actor, decoded.MaxEntryCount, decoded.limitsIndex = batch.Actor, batch.Limits.MaxEntryCount, 0
-		if batch.Limits != (multibatch.ActorLimits{}) {
-			decoded.limitsIndex = uint32(len(task.actorLimits))
-			task.actorLimits = append(task.actorLimits, batch.Limits)
-		}
-		if batch.Privileged && decoded.eventCount == 1 && e.machine.raiser != nil {
-			e.decodeLimitRaise(task, firstIndex+index, batch)
-		}
-	}
-	task.commands = commands
-}
-
-// EncodeResults is the last stage: it checksums the replies and returns one result pack
-// per pack, in order, or nil if the task was decoded without replies. It uses the capacity of
-// buffer, which may be nil, before it allocates.
-func (e *Executor) EncodeResults(task *Task, buffer []byte) []ResultPack {
-	if !task.hasReplies {
-		return nil
-	}
-	resultPacks := make([]ResultPack, len(task.packs))
-	results, batchIndex := task.results, 0
-	for packIndex, pack := range task.packs {
-		for range pack.batchCount {
-			reply := multibatch.Reply{Status: multibatch.StatusMalformed}
-			if !pack.isMalformed {
-				batch := &task.batches[batchIndex]
-				reply.Status = batch.status
-				if reply.Status.HasResults() {
-					reply.Results, results = results[:batch.getResultsSize()], results[batch.getResultsSize():]
-				}
-				reply.Checksum = multibatch.ComputeReplyChecksumFromDigest(batch.Session, batch.Sequence, batch.Digest,
-					reply.Results)
-				batchIndex++
-			}
-			e.builder.Add(reply)
-		}
-		data := e.builder.FinishInto(buffer, pack.id, true)
-		resultPacks[packIndex] = ResultPack{ID: pack.id, Bytes: data}
-		if len(data) <= cap(buffer) {
-			buffer = data[len(data):]
-		} else {
-			buffer = nil
-		}
-	}
-	return resultPacks
 }

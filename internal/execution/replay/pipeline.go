@@ -34,7 +34,7 @@ func (s *State) StartPipeline() *Pipeline {
 	p := &Pipeline{state: s, head: s.Head, free: newQueue(), decoded: newQueue(), admitted: newQueue()}
 	p.failure.Store(new(error))
 	for range pipelineDepth {
-		p.free <- &pipelineTask{}
+		p.free <- &pipelineTask{Task: executor.Task{HasBacklog: true}}
 	}
 	go func() {
 		defer close(p.admitted)
@@ -43,10 +43,21 @@ func (s *State) StartPipeline() *Pipeline {
 			p.admitted <- task
 		}
 	}()
+	applied := newQueue()
 	go func() {
+		defer close(applied)
 		for task := range p.admitted {
 			if *p.failure.Load() == nil {
-				if err := s.executeAndCheck(&task.header, func() { s.Executor.Apply(&task.Task) }); err != nil {
+				s.Executor.ApplyRequests(&task.Task)
+			}
+			applied <- task
+		}
+	}()
+	go func() {
+		for task := range applied {
+			if *p.failure.Load() == nil {
+				err := s.executeAndCheck(&task.header, func() { s.Executor.FinishReplies(&task.Task) })
+				if err != nil {
 					p.failure.Store(&err)
 				}
 			}
