@@ -61,6 +61,12 @@ func (q *Queue) Flush() {
 	}
 }
 
+// FlushForReading is Flush for lines that other cores read at the same time.
+func (q *Queue) FlushForReading() {
+	loadSharedAddresses(q.addresses[:q.GetCount()])
+	q.count = 0
+}
+
 // GetAddress returns the argument of Queue.Add for the first byte of *value.
 func GetAddress[T any](value *T) uintptr { return uintptr(unsafe.Pointer(value)) }
 

@@ -16,3 +16,6 @@ func LoadElements(base unsafe.Pointer, elementSize uintptr, indexes []uint32)
 
 //go:noescape
 func loadAddresses(addresses []uintptr)
+
+//go:noescape
+func loadSharedAddresses(addresses []uintptr)

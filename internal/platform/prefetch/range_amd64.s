@@ -71,3 +71,19 @@ check:
 	DECQ CX
 	JGE  loop
 	RET
+
+// func loadSharedAddresses(addresses []uintptr)
+TEXT ·loadSharedAddresses(SB), NOSPLIT, $0-24
+	MOVQ addresses_base+0(FP), SI
+	MOVQ addresses_len+8(FP), CX
+	JMP  check
+
+loop:
+	MOVQ       (SI), DX
+	ADDQ       $8, SI
+	PREFETCHT0 (DX)
+
+check:
+	DECQ CX
+	JGE  loop
+	RET

@@ -51,3 +51,7 @@ loop:
 
 done:
 	RET
+
+// func loadSharedAddresses(addresses []uintptr)
+TEXT ·loadSharedAddresses(SB), NOSPLIT, $0-24
+	JMP ·loadAddresses(SB)

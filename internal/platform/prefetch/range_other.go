@@ -11,3 +11,5 @@ func LoadRange(unsafe.Pointer, uintptr) {}
 func LoadElements(unsafe.Pointer, uintptr, []uint32) {}
 
 func loadAddresses([]uintptr) {}
+
+func loadSharedAddresses([]uintptr) {}

@@ -51,7 +51,7 @@ func (m *Machine) allocateSlotsVersion0(s *section, capacity uint32) reservation
 		return reservation.StatusStateFull
 	}
 	m.header.mutate(0).SlotEnd += slotCount
-	moveElements(&m.slots, firstSlot, s.FirstSlot, s.SlotCount)
+	moveElements(&m.slots.table, firstSlot, s.FirstSlot, s.SlotCount)
 	moveElements(&m.slotLabels, firstSlot, s.FirstSlot, s.SlotCount)
 	moveElements(&m.slotGroups, firstSlot/groupSize, s.FirstSlot/groupSize, s.SlotCount/groupSize)
 	m.extendRows(s, firstSlot, slotCount)

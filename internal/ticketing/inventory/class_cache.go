@@ -65,22 +65,33 @@ func (c *classCache) guessNumber(event *reservation.Event) uint16 {
 	return c.numbers[hash%classCacheSlotCount]
 }
 
-// resolveClass returns nil if the show or one of the names does not exist. The result is valid until the next call.
-func (m *Machine) resolveClass(event *reservation.Event) *resolvedClass {
+// probeClass returns the cached entry of event, or else nil and the hash for a new one. It writes nothing.
+func (m *Machine) probeClass(event *reservation.Event) (*resolvedClass, uint64) {
 	c := &m.seatIndex.classCache
-	if c.numbers == nil {
-		c.numbers, c.entries = new([classCacheSlotCount]uint16), make([]resolvedClass, 1)
-	}
 	names, scope, hash := getClassKeyParts(event)
-	for range maxClassProbeCount {
+	for count := 0; count < maxClassProbeCount && c.numbers != nil; count++ {
 		number := c.numbers[hash%classCacheSlotCount]
 		entry := &c.entries[number]
 		if (entry.scope^scope)|(entry.names[0]^names[0])|(entry.names[1]^names[1])|(entry.names[2]^names[2])|
 			(entry.names[3]^names[3]) == 0 && !m.isShowDeleted(entry.showIndex) {
-			return entry
+			return entry, hash
 		}
 		hash += uint64(toBit(number != 0))
 	}
+	return nil, hash
+}
+
+// resolveClass returns nil if the show or one of the names does not exist. The result is valid until the next call.
+func (m *Machine) resolveClass(event *reservation.Event) *resolvedClass {
+	cached, hash := m.probeClass(event)
+	if cached != nil {
+		return cached
+	}
+	c := &m.seatIndex.classCache
+	if c.numbers == nil {
+		c.numbers, c.entries = new([classCacheSlotCount]uint16), make([]resolvedClass, 1)
+	}
+	names, scope, firstHash := getClassKeyParts(event)
 	entry, exists := resolvedClass{names: *names, scope: scope, showIndex: m.findShow(event.Show)}, false
 	if entry.showIndex != 0 {
 		entry.code, entry.levels, exists = m.findSearchClasses(entry.showIndex, event)
@@ -91,7 +102,7 @@ func (m *Machine) resolveClass(event *reservation.Event) *resolvedClass {
 	if len(c.entries) == maxCachedClassCount {
 		c.removeAll()
 	}
-	if _, _, firstHash := getClassKeyParts(event); hash == firstHash+maxClassProbeCount {
+	if hash == firstHash+maxClassProbeCount {
 		hash = firstHash
 	}
 	c.numbers[hash%classCacheSlotCount], c.entries = uint16(len(c.entries)), append(c.entries, entry)

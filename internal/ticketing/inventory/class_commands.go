@@ -10,15 +10,24 @@ import (
 // reports false, and has changed nothing, if anything is unusual. The general path then gives the result, and both
 // paths give the same results and the same state. See journal/3001-class-commands.md.
 
+// acceptsSearch reports whether the settings of the show allow a commandSearch. It writes nothing.
+func (m *Machine) acceptsSearch(event *reservation.Event, resolved *resolvedClass) bool {
+	return event.TimeoutSeconds <= m.getHoldLimit(m.shows.entries.get(resolved.showIndex)) &&
+		m.getSaleStatus(resolved.showIndex, resolved.code.GetAllocationNumber()) == reservation.StatusOK
+}
+
+// decidesSearch reports whether resolved.class has all the seats that event may take.
+func (resolved *resolvedClass) decidesSearch(event *reservation.Event) bool {
+	return resolved.class != nil && event.Section&^reservation.SearchPriceLevels == 0
+}
+
 // executeSearch executes a commandSearch whose reservation ID is new.
 func (m *Machine) executeSearch(event *reservation.Event, result *reservation.Result) bool {
 	if !m.hasRule(ruleSeatIndex) || m.work.scanWork >= m.work.scanWorkLimit || m.HasUnsettledGap() {
 		return false
 	}
 	resolved := m.resolveClass(event)
-	if resolved == nil || event.TimeoutSeconds > m.getHoldLimit(m.shows.entries.get(resolved.showIndex)) ||
-		m.getSaleStatus(resolved.showIndex, resolved.code.GetAllocationNumber()) != reservation.StatusOK ||
-		!m.isNewReservation(event, resolved.showIndex) {
+	if resolved == nil || !m.acceptsSearch(event, resolved) || !m.isNewReservation(event, resolved.showIndex) {
 		return false
 	}
 	quantity := uint8(event.Quantity)

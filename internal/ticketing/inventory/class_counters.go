@@ -237,10 +237,15 @@ func (indexed *indexedSection) findCounter(code reservation.ClassCode) *classCou
 	return &counters[index]
 }
 
+// needsRefresh reports whether counter may count a hold that has expired.
+func (m *Machine) needsRefresh(counter *classCounter) bool {
+	return isAtOrBefore(counter.earliestExpiry, m.getUnsweptSecond())
+}
+
 // refreshCounter makes a counter exact. It reads only the groups with a hold that the sweep may have yet to visit, and
 // each at most once per second.
 func (m *Machine) refreshCounter(counter *classCounter) {
-	if !isAtOrBefore(counter.earliestExpiry, m.getUnsweptSecond()) {
+	if !m.needsRefresh(counter) {
 		return
 	}
 	indexed := counter.section
@@ -262,6 +267,10 @@ func (m *Machine) addCounts(total *reservation.Availability, counter *classCount
 		return
 	}
 	m.refreshCounter(counter)
+	counter.addTo(total)
+}
+
+func (counter *classCounter) addTo(total *reservation.Availability) {
 	total.Capacity += counter.capacity
 	total.Free += counter.free
 	total.Held += counter.capacity - counter.free - counter.sold - counter.blocked
@@ -269,15 +278,22 @@ func (m *Machine) addCounts(total *reservation.Availability, counter *classCount
 	total.Blocked += counter.blocked
 }
 
-// countIndexedSeats writes the availability of the seated section m.lastSection. A code that is not accessible selects
-// the accessible seats too.
-func (m *Machine) countIndexedSeats(result *reservation.Result, code reservation.ClassCode) {
-	var total reservation.Availability
-	indexed := m.getIndexedSection(m.lastSection)
-	m.addCounts(&total, indexed.findCounter(code))
+// selectCounters returns those that a count of code adds, or nil for each that does not exist. A code that is not
+// accessible selects the accessible seats too.
+func (indexed *indexedSection) selectCounters(code reservation.ClassCode) (counters [2]*classCounter) {
+	counters[0] = indexed.findCounter(code)
 	last := len(indexed.counters) - 1
 	if last >= 0 && indexed.counters[last].code&^code >= reservation.ClassAccessible {
-		m.addCounts(&total, indexed.findCounter(code|reservation.ClassAccessible))
+		counters[1] = indexed.findCounter(code | reservation.ClassAccessible)
+	}
+	return counters
+}
+
+// countIndexedSeats writes the availability of code in the seated section m.lastSection.
+func (m *Machine) countIndexedSeats(result *reservation.Result, code reservation.ClassCode) {
+	var total reservation.Availability
+	for _, counter := range m.getIndexedSection(m.lastSection).selectCounters(code) {
+		m.addCounts(&total, counter)
 	}
 	*result = total.EncodeResult()
 }

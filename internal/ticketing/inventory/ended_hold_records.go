@@ -117,6 +117,7 @@ func (t *endedHoldTable) countRecord(partition uint16, key uint32, difference in
 // insertRecord adds a record to its buckets. It is needed until the Unix second expiry.
 func (t *endedHoldTable) insertRecord(partition uint16, buckets bucketPair, record endedHoldRecord, expiry,
 	now uint32) {
+	t.reportRecord(partition, record.ReservationHash)
 	for hasRoom := true; hasRoom; buckets = t.findBuckets(partition, record.getPosition()) {
 		switch page, freeSlots := buckets.first/bucketsPerPage, t.findFreeSlots(buckets); {
 		case page == 0:
@@ -131,6 +132,7 @@ func (t *endedHoldTable) insertRecord(partition uint16, buckets bucketPair, reco
 			return
 		}
 	}
+	t.writes.AddAllKeys()
 	incompleteUntil := &t.partitions.mutate(uint32(partition)).IncompleteUntil
 	*incompleteUntil = max(*incompleteUntil, expiry)
 }

@@ -29,7 +29,7 @@ const (
 func (m *Machine) hasRecordRoom(owner *recordOwner, use recordUse) bool {
 	partition := m.endedHolds.partitions.get(uint32(owner.partition))
 	limit := m.tableLimits[reservation.TableEndedHolds]
-	partitionLimit := uint32(minRecordsPerPage) << m.endedHolds.depthLimit
+	partitionLimit := m.endedHolds.getPartitionLimit()
 	if use == useCeiling {
 		limit, partitionLimit = getMaxRecordCount(&m.ceilings), math.MaxUint32
 	}

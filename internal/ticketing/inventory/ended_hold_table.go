@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/bits"
 
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/statestore"
 )
 
@@ -123,6 +124,7 @@ type endedHoldTable struct {
 	datedCount, partitionCount uint32
 	// retentionSeconds is the shortest lifetime of a new record.
 	retentionSeconds uint32
+	writes           *packlog.WriteSet
 }
 
 func newEndedHoldTable(factory *tableFactory, maxRecordCount int, retentionSeconds uint32) endedHoldTable {
@@ -170,6 +172,8 @@ func newEndedHoldState(store *statestore.Store, undo *undoLog, maxRecordCount in
 		legacyOrders:    newTable[legacyOrders](factory, 1),
 	}
 }
+
+func (t *endedHoldTable) getPartitionLimit() uint32 { return minRecordsPerPage << t.depthLimit }
 
 // getTrieNode numbers the nodes of all tries by depth, so that a small table uses a small prefix of trieNodes.
 func (t *endedHoldTable) getTrieNode(partition, depth uint16, prefix uint32) uint32 {

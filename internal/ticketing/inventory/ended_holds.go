@@ -115,11 +115,14 @@ func (m *Machine) isNewReservation(hold *reservation.Event, showIndex uint32) bo
 	if m.findReservation(id) != 0 || m.hasTombstone(id, showIndex) {
 		return false
 	}
-	if !m.hasRule(ruleEndedHolds) {
-		return true
-	}
+	return !m.hasRule(ruleEndedHolds) || m.needsNoRecord(hold, m.hashReservation(id))
+}
+
+// needsNoRecord is the part of isNewReservation for ruleEndedHolds. It writes nothing.
+func (m *Machine) needsNoRecord(hold *reservation.Event, reservationHash uint32) bool {
+	id := &hold.ReservationID
 	var owner recordOwner // The other fields matter only at the limit of the table, where the general path decides.
-	owner.hash, owner.partition = m.hashReservation(id), m.findPartition(id)
+	owner.hash, owner.partition = reservationHash, m.findPartition(id)
 	return hold.GetAttempt() == 0 && !m.endedHolds.mayHaveRecords(&owner) && m.hasRecordRoom(&owner, useLimit) &&
 		!m.mayBeForgotten(id)
 }

@@ -22,7 +22,8 @@ import (
 // maxSecond keeps every expiry time and retention deadline below expiryBlocked.
 const maxSecond = 1<<32 - 1<<26
 
-// Machine executes events. It implements packlog.StateMachine. One goroutine uses it.
+// Machine executes events. It implements packlog.StateMachine. One goroutine uses it, except for
+// EvaluateBatches.
 type Machine struct {
 	state
 	capacityState
@@ -94,6 +95,7 @@ type Machine struct {
 	chain       []reservation.Event                 // The current linked chain, or nil.
 	chainIndex  int                                 // The index of the current event in chain.
 	prefetcher  *prefetcher
+	writes      *packlog.WriteSet   // See write_keys.go. It is nil before the first evaluation.
 	changes     []reservation.Event // See eventview.SetChangeFields. Expiry times are in logged time.
 	isRecording bool
 
@@ -110,6 +112,8 @@ type Machine struct {
 var _ interface {
 	packlog.StateMachine
 	packlog.BatchCompiler
+	packlog.BatchEvaluator
+	packlog.EventCounter
 	packlog.ChangeRecorder
 	packlog.StateLister
 	packlog.TableReporter
@@ -254,6 +258,9 @@ func (m *Machine) ApplyBatch(batch packlog.Batch, results []byte) {
 		m.Execute(batch.Events, results, batch.IsPrivileged)
 	}
 	m.channel = 0
+	if m.writes.IsActive() && !m.allowsEvaluation() {
+		m.writes.AddAllKeys()
+	}
 	if m.calendarOffset != 0 {
 		m.convertResultTimes(results)
 	}
@@ -415,6 +422,7 @@ func (m *Machine) executeEvent(event *reservation.Event, result *reservation.Res
 	case !m.isPrivileged:
 		result.Status = reservation.StatusPermissionDenied
 	default:
+		m.writes.AddAllKeys()
 		result.Status = m.executeFencedAdministration(event)
 		if result.Status == reservation.StatusOK {
 			m.recordAdministration(event, m.actorIndex)

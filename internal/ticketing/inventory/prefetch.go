@@ -74,7 +74,7 @@ type commandScanner struct {
 	loadedEnd                  int
 }
 
-// BeginPrefetch precedes the first batch of a prepare, and gets the commands of all of its batches.
+// BeginPrefetch gets the commands of the next batches of a prepare.
 func (m *Machine) BeginPrefetch(commands []byte) {
 	p := m.prefetcher
 	p.commandScanner, p.groupOffset, p.roundCount = commandScanner{commands: commands}, 0, maxRoundCount

@@ -48,6 +48,7 @@ func (m *Machine) hashReservation(id *reservation.ID) uint32 {
 }
 
 func (m *Machine) insertReservation(id *reservation.ID) (uint32, *reservationEntry) {
+	m.reportReservation(id)
 	if m.currentSeed.Seed == 0 {
 		return insertSalesEntry(m, &m.reservations, m.hashReservation(id))
 	}

@@ -63,16 +63,19 @@ func (m *Machine) lookUpRun(first *reservation.Event, slots []slot, results []re
 	return len(slots)
 }
 
+// acceptsHoldRun reports whether the settings of the show and the classes of the seats allow a run of count holds. It
+// writes nothing.
+func (m *Machine) acceptsHoldRun(first *reservation.Event, s *section, count int) bool {
+	return first.TimeoutSeconds <= m.getHoldLimit(m.shows.entries.get(s.Show)) &&
+		m.getSaleStatus(s.Show, 0) == reservation.StatusOK &&
+		(!s.HasClasses || m.areSeatsSelected(s, first.Seat, uint32(count), selectAllocation(0)))
+}
+
 // holdRun executes a run that starts a reservation, so that every taken seat is another's.
 func (m *Machine) holdRun(
 	first *reservation.Event, holdData []byte, slots []slot, results []reservation.Result, s *section,
 ) int {
-	show := m.shows.entries.get(s.Show)
-	if first.TimeoutSeconds > m.getHoldLimit(show) || m.getSaleStatus(s.Show, 0) != reservation.StatusOK ||
-		!m.isNewReservation(first, s.Show) {
-		return 0
-	}
-	if s.HasClasses && !m.areSeatsSelected(s, first.Seat, uint32(len(slots)), selectAllocation(0)) {
+	if !m.acceptsHoldRun(first, s, len(slots)) || !m.isNewReservation(first, s.Show) {
 		return 0
 	}
 	m.expireSlots(s.FirstSlot+first.Seat, uint32(len(slots)))

@@ -118,6 +118,7 @@ func (m *Machine) applyDeferredChange() {
 }
 
 func (m *Machine) updateIndexedGroup(changed sectionGroup, seatBits uint64, expiry uint32) {
+	m.writes.AddKey(getCountersKey(changed.sectionIndex))
 	index := &m.seatIndex
 	if count := len(index.changedGroups); m.undo.isActive && (count == 0 || index.changedGroups[count-1] != changed) {
 		index.changedGroups = append(index.changedGroups, changed)

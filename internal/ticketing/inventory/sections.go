@@ -7,14 +7,20 @@ func (m *Machine) hashKey(key uint64) uint32 { return hashWords(m.hashSeed, key,
 // findShow returns the index of a show, or 0.
 func (m *Machine) findShow(id uint32) uint32 {
 	cached := &m.lastShows[uint8(id)]
-	if show := m.shows.entries.get(*cached); show.ID == id && show.SaleState != 0 {
-		return *cached
+	*cached = m.probeShow(id)
+	return *cached
+}
+
+// probeShow is findShow without a write.
+func (m *Machine) probeShow(id uint32) uint32 {
+	cached := m.lastShows[uint8(id)]
+	if show := m.shows.entries.get(cached); show.ID == id && show.SaleState != 0 {
+		return cached
 	}
 	index := m.shows.findFirst(m.hashKey(uint64(id)))
 	for index != 0 && (m.shows.entries.get(index).ID != id || m.isShowDeleted(index)) {
 		index = m.shows.findNext(index)
 	}
-	*cached = index
 	return index
 }
 

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -60,6 +61,7 @@ type indexedClass struct {
 	trees         [orderingCount]counterTree       // Each has no nodes until it is needed.
 	members       []classMember                    // In ascending order of position.
 	firstCounters [maxHintedQuantity]*classCounter // Those of firstLeaves.
+	writes        *packlog.WriteSet
 }
 
 type classMember struct {
@@ -128,6 +130,7 @@ func (counter *classCounter) updateTrees() {
 		}
 		if node == 0 && ordering == orderingByRank {
 			counter.class.root = nodes[1]
+			counter.class.writes.AddKey(counter.class.getKey())
 		}
 	}
 }
@@ -138,6 +141,7 @@ func (m *Machine) getIndexedShow(showIndex uint32) *indexedShow {
 		return indexed
 	}
 	indexed := m.buildIndexedShow(showIndex)
+	indexed.setWriteSet(m.writes)
 	m.seatIndex.shows = setOptional(m.seatIndex.shows, showIndex, indexed)
 	return indexed
 }

@@ -195,10 +195,10 @@ type state struct {
 	header         table[header]
 	sections       table[section]
 	sectionIndexes table[uint32]
-	slots          table[slot]
+	slots          slotTable
 	slotGroups     table[slotGroup]
 	slotLabels     table[uint32]
-	tickets        table[ticket]
+	tickets        ticketTable
 	customerLinks  table[customerLink]
 	deadlines      deadlineIndex
 	shows          hashTable[show]
@@ -247,10 +247,10 @@ func newState(store *statestore.Store, undo *undoLog, limits Limits, ceilings *t
 		header:         newTable[header](factory, 1),
 		sections:       newTable[section](factory, int(ceilings[reservation.TableSections])+1),
 		sectionIndexes: newTable[uint32](factory, limits.getSectionIndexCount()),
-		slots:          newTable[slot](factory, slotCount),
+		slots:          slotTable{table: newTable[slot](factory, slotCount)},
 		slotGroups:     newTable[slotGroup](factory, slotCount/groupSize),
 		slotLabels:     newTable[uint32](factory, slotCount),
-		tickets:        newTable[ticket](factory, ticketTableLength),
+		tickets:        ticketTable{table: newTable[ticket](factory, ticketTableLength)},
 		customerLinks:  newTable[customerLink](factory, ticketTableLength),
 		deadlines:      newDeadlineIndex(factory, configuredLeafCount, ticketTableLength/deadlineFanOut),
 		shows:          newHashTable[show](factory, int(ceilings[reservation.TableShows])),

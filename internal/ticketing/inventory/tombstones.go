@@ -118,6 +118,7 @@ func (m *Machine) insertTombstone(created tombstone, hash uint32) uint32 {
 	*entry = created
 	*m.tombstoneCounts.mutate(created.Show)++
 	m.lossFilter.addTombstone(entry)
+	m.reportReservation(&entry.ID)
 	return index
 }
 
