@@ -22,6 +22,19 @@ const (
 	resultSizeDivisor = 3
 )
 
+// executionMode selects the workers that share the stages of a job.
+type executionMode int
+
+const (
+	// executionSerial runs all stages on WorkerApply.
+	executionSerial executionMode = iota
+	// executionPipelined decodes on WorkerDecode, and applies and finishes on WorkerApply. It encodes no results.
+	executionPipelined
+	// executionPipelinedWithResults finishes and encodes the results on WorkerEncode.
+	executionPipelinedWithResults
+	executionModeCount
+)
+
 // executionProgress describes the state after the last prepare that is both executed and committed.
 type executionProgress struct {
 	applied wire.PrepareHeader
@@ -66,9 +79,8 @@ type executionPipeline struct {
 	jobCount int
 	// jobBytes is the decoded size of the prepares of those jobs.
 	jobBytes uint64
-	// usesPipeline says that the jobs pass through WorkerDecode, WorkerApply and WorkerEncode, instead of WorkerApply
-	// alone. It is the same for all jobs in flight, because one on fewer workers would overtake the others.
-	usesPipeline bool
+	// mode is the same for all jobs in flight, because one on fewer workers would overtake the others.
+	mode executionMode
 	// isSnapshotPending blocks later jobs, because their AdmitBatches would alter the snapshot.
 	isSnapshotPending bool
 	idleJobs          []*executionJob
@@ -91,7 +103,7 @@ func (e *executionPipeline) canStartJob() bool {
 	return !e.isSuspended && !e.isSnapshotPending && e.jobCount < maxExecutionJobCount
 }
 
-func (e *executionPipeline) isPipelined() bool { return e.usesPipeline }
+func (e *executionPipeline) isPipelined() bool { return e.mode != executionSerial }
 
 // isStateCommitted reports whether store holds exactly the state after applied.
 func (e *executionPipeline) isStateCommitted() bool {
@@ -126,8 +138,8 @@ type executionJob struct {
 	isReplying, isCheckpointing bool
 
 	// These arguments of Environment.Submit are bound once, so that a reused job allocates nothing.
-	serialStages, pipelinedStages []JobStage
-	done                          func()
+	stages [executionModeCount][]JobStage
+	done   func()
 }
 
 func (j *executionJob) decodeAndAdmit() {
@@ -159,10 +171,14 @@ func (j *executionJob) finishAndEncode() {
 	j.results = e.executor.EncodeResults(&j.task, j.resultBuffer)
 }
 
-func (j *executionJob) runAllStages() {
-	j.decodeAndAdmit()
+func (j *executionJob) applyAndFinish() {
 	j.apply()
 	j.finishAndEncode()
+}
+
+func (j *executionJob) runAllStages() {
+	j.decodeAndAdmit()
+	j.applyAndFinish()
 }
 
 // executePrepares starts the execution of every prepare that the limits allow. Even a small prepare may take longer
@@ -181,17 +197,26 @@ func (e *executionPipeline) executePrepares() {
 			return // A job in flight may confirm the checkpoint that prepare would discard.
 		}
 		hasBacklog := e.jobBytes+last.Offset-e.submitted.Offset >= e.limits.StagedExecutionBytes
-		isPipelined := hasBacklog || e.usesPipeline && e.jobCount > 1
-		if e.jobCount > 0 && isPipelined != e.usesPipeline {
+		mode := e.selectExecutionMode(hasBacklog)
+		if e.jobCount > 0 && mode != e.mode {
 			return // The mode changes once the jobs in flight have completed.
 		}
-		e.usesPipeline = isPipelined
+		e.mode = mode
 		job := e.beginJob(prepare)
-		if job.task.HasBacklog = hasBacklog; isPipelined {
-			e.environment.Submit(job.done, job.pipelinedStages...)
-		} else {
-			e.environment.Submit(job.done, job.serialStages...)
-		}
+		job.task.HasBacklog = hasBacklog
+		e.environment.Submit(job.done, job.stages[mode]...)
+	}
+}
+
+func (e *executionPipeline) selectExecutionMode(hasBacklog bool) executionMode {
+	isPipelineBusy := e.isPipelined() && e.jobCount > 1
+	switch {
+	case !hasBacklog && !isPipelineBusy:
+		return executionSerial
+	case e.protocol.IsPrimary():
+		return executionPipelinedWithResults
+	default:
+		return executionPipelined
 	}
 }
 
@@ -232,9 +257,11 @@ func (e *executionPipeline) acquireJob() (job *executionJob) {
 	}
 	job = &executionJob{pipeline: e}
 	job.done = e.skipAfterFailure(job.complete)
-	job.serialStages = []JobStage{{WorkerApply, job.runAllStages}}
-	job.pipelinedStages = []JobStage{
-		{WorkerDecode, job.decodeAndAdmit}, {WorkerApply, job.apply}, {WorkerEncode, job.finishAndEncode},
+	decode := JobStage{WorkerDecode, job.decodeAndAdmit}
+	job.stages = [...][]JobStage{
+		executionSerial:               {{WorkerApply, job.runAllStages}},
+		executionPipelined:            {decode, {WorkerApply, job.applyAndFinish}},
+		executionPipelinedWithResults: {decode, {WorkerApply, job.apply}, {WorkerEncode, job.finishAndEncode}},
 	}
 	return job
 }
