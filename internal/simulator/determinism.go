@@ -32,6 +32,8 @@ type experiment struct {
 	condition, likelyCause string
 	// ignoresChanges says that the replay records none.
 	ignoresChanges bool
+	// isRandom says that the condition differs in each replay, so that a diagnosis repeats it.
+	isRandom bool
 	// beforePrepare applies the condition. It is nil for equal conditions.
 	beforePrepare func(replay *execution, entry *logEntry)
 }
@@ -62,8 +64,10 @@ func (o *oracle) runExperiments(isDiagnosis bool) error {
 		return err
 	}
 	for _, experiment := range o.listExperiments(reloadInterval) {
-		if found := o.replayLog(experiment); found != nil {
-			return found.describe(experiment.condition, experiment.likelyCause)
+		for count := 0; count == 0 || experiment.isRandom && count < repeatCount; count++ {
+			if found := o.replayLog(experiment); found != nil {
+				return found.describe(experiment.condition, experiment.likelyCause)
+			}
 		}
 	}
 	return nil
@@ -80,7 +84,7 @@ func (o *oracle) listExperiments(reloadInterval uint64) []experiment {
 		ignoresChanges: true,
 		beforePrepare:  func(replay *execution, _ *logEntry) { replay.Executor.SetChangeRecording(false) },
 	}, {
-		condition: "if batches are evaluated",
+		condition: "if batches are evaluated", isRandom: true,
 		likelyCause: "an answer of EvaluateBatches lacks a read key or differs from the results of ApplyBatch, or " +
 			"ApplyBatch omits a key of the WriteSet or has an effect for an answered batch",
 		beforePrepare: func(replay *execution, _ *logEntry) { replay.Executor.RandomizeSchedule(o.takeScheduleSeed()) },

@@ -36,6 +36,8 @@ func decodeChanges(records []byte) (changes []inventory.Change) {
 type observedMachine struct {
 	*inventory.Machine
 	changes []inventory.Change
+	// omitsReadKeys is that of rereadingWorkload.
+	omitsReadKeys bool
 }
 
 func (m *observedMachine) SwapChanges(spare []byte) []byte {

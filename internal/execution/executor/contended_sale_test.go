@@ -23,11 +23,15 @@ type contendedSale struct {
 	// sequences has the last sequence of each session.
 	sequences map[uint64]uint64
 	idCount   uint64
-	// owners has the IDs of recent successful holds, and batches the recent requests.
-	owners  []reservation.ID
-	batches []multibatch.Batch
+	// holders and buyers have the IDs of recent successful holds and sales, and batches the recent requests.
+	holders, buyers []reservation.ID
+	batches         []multibatch.Batch
 	// hasAccessRules adds channels and limits of credentials.
 	hasAccessRules bool
+}
+
+func appendRecent[T any](elements []T, element T) []T {
+	return append(elements[max(len(elements)-saleRecentCount, 0):], element)
 }
 
 func getSaleClass(level int) reservation.Class {
@@ -47,7 +51,9 @@ func listSaleSetup() (events []reservation.Event) {
 			}
 		}
 	}
-	return events
+	poolSeats := reservation.Seats{Show: 1, Section: saleSectionCount, Quantity: 1}
+	return append(events, reservation.NewCreatePool(1, saleSectionCount, 6),
+		reservation.NewSetSeatClass(poolSeats, getSaleClass(0), false))
 }
 
 // drawNewID sometimes repeats a recent one, which an earlier request of the prepare may have used.
@@ -57,11 +63,11 @@ func (s *contendedSale) drawNewID() (id reservation.ID) {
 	return id
 }
 
-func (s *contendedSale) drawOwner() reservation.ID {
-	if len(s.owners) == 0 || s.random.IntN(4) == 0 {
+func (s *contendedSale) drawID(recentIDs []reservation.ID) reservation.ID {
+	if len(recentIDs) == 0 || s.random.IntN(4) == 0 {
 		return s.drawNewID()
 	}
-	return s.owners[s.random.IntN(len(s.owners))]
+	return recentIDs[s.random.IntN(len(recentIDs))]
 }
 
 func (s *contendedSale) drawEvents() []reservation.Event {
@@ -84,18 +90,21 @@ func (s *contendedSale) drawEvents() []reservation.Event {
 	case choice < 880:
 		event = reservation.NewLookupAvailability(seat.Show, seat.Section).WithClass(class)
 	case choice < 910:
-		event = reservation.NewReleaseReservation(s.drawOwner())
-	case choice < 930:
-		event = reservation.NewConfirmReservation(s.drawOwner())
-	case choice < 965:
-		event = reservation.NewRefundReservation(s.drawOwner())
+		event = reservation.NewReleaseReservation(s.drawID(s.holders))
+		if choice%2 == 0 {
+			event = event.WithOperationID(s.drawNewID())
+		}
+	case choice < 925:
+		event = reservation.NewConfirmReservation(s.drawID(s.holders))
+	case choice < 955:
+		event = reservation.NewRefundReservation(s.drawID(s.buyers))
 	case choice < 980:
-		event = reservation.NewTransferReservation(s.drawOwner(), s.drawNewID(), customer)
+		event = reservation.NewTransferReservation(s.drawID(s.buyers), s.drawNewID(), customer)
 	case choice < 990:
-		event = reservation.NewExtendReservation(s.drawOwner(), timeout)
+		event = reservation.NewExtendReservation(s.drawID(s.holders), timeout)
 	case choice < 996:
 		hold := reservation.NewHold(seat, s.drawNewID(), customer, timeout)
-		return reservation.LinkEvents([]reservation.Event{hold, reservation.NewRelease(seat, s.drawOwner())})
+		return reservation.LinkEvents([]reservation.Event{hold, reservation.NewRelease(seat, s.drawID(s.holders))})
 	default:
 		event = reservation.NewSetHoldLimit(seat.Show, 4+random.Uint32N(4))
 	}
@@ -134,7 +143,7 @@ func (s *contendedSale) appendRequest(batches []multibatch.Batch) []multibatch.B
 		batch.Privileged, batch.Channel = false, uint8(s.random.IntN(2))
 		batch.Limits = multibatch.ActorLimits{MaxHoldSeconds: s.random.Uint32N(3), IsOwnerOnly: s.random.IntN(2) == 0}
 	}
-	if s.batches = append(s.batches[max(len(s.batches)-saleRecentCount, 0):], batch); s.random.IntN(50) == 0 {
+	if s.batches = appendRecent(s.batches, batch); s.random.IntN(50) == 0 {
 		batches = append(batches, multibatch.NewFenceCheck(fenceID))
 	}
 	return append(batches, batch)
@@ -146,11 +155,13 @@ func (s *contendedSale) observeReplies(batches []multibatch.Batch, replies []mul
 			continue
 		}
 		event := eventview.ViewEvents(batches[index].Events)[0]
-		if event.Operation == reservation.OperationTransferReservation {
-			event.ReservationID = event.TargetReservationID
-		}
-		if !event.ReservationID.IsZero() {
-			s.owners = append(s.owners[max(len(s.owners)-2*saleRecentCount, 0):], event.ReservationID)
+		switch {
+		case event.Operation.IsHold():
+			s.holders = appendRecent(s.holders, event.ReservationID)
+		case event.Operation == reservation.OperationConfirmReservation:
+			s.buyers = appendRecent(s.buyers, event.ReservationID)
+		case event.Operation == reservation.OperationTransferReservation:
+			s.buyers = appendRecent(s.buyers, event.TargetReservationID)
 		}
 	}
 }

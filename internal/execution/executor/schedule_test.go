@@ -86,9 +86,14 @@ func (c *scheduleComparison) executeBatches(batches []multibatch.Batch, packSize
 	return expectedReplies
 }
 
-func (c *scheduleComparison) executeSetup(events []reservation.Event) {
+func (c *scheduleComparison) executeSetup(events []reservation.Event, isStrict bool) {
 	for group := range slices.Chunk(events, multibatch.MaxEventCount) {
-		c.executeBatches([]multibatch.Batch{newQuery(group...)}, 1)
+		reply := c.executeBatches([]multibatch.Batch{newQuery(group...)}, 1)[0]
+		for index, result := range eventview.ViewResults(reply.Results) {
+			if isStrict && !result.Status.IsSuccess() {
+				c.serial.t.Fatalf("the setup's event %+v has status %v", group[index], result.Status)
+			}
+		}
 	}
 }
 
@@ -103,12 +108,15 @@ func TestConcurrentSchedulesMatchSerialExecutionOfAContendedSale(t *testing.T) {
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			limits := inventory.Limits{MaxSeatCount: 1024, MaxSectionCount: 8, ExpiredRetentionSeconds: 4}
+			limits := inventory.Limits{MaxSeatCount: 4096, MaxSectionCount: 128, ExpiredRetentionSeconds: 4}
+			if seed%2 == 1 {
+				limits.SweepBudget = 1 // Expired holds remain.
+			}
 			if seed%4 == 3 {
 				limits.MaxEndedHoldCount = 64 // The table fills.
 			}
 			c, random := newScheduleComparison(t, seed, limits), newRandom(seed)
-			c.executeSetup(listSaleSetup())
+			c.executeSetup(listSaleSetup(), true)
 			sale := &contendedSale{random: random, sequences: map[uint64]uint64{}, hasAccessRules: seed%4 == 2}
 			for index := range 16 {
 				id, _ := multibatch.ParseOpenSessionResult(
@@ -142,7 +150,7 @@ func TestConcurrentSchedulesMatchSerialExecutionOfAllOperations(t *testing.T) {
 		c := newScheduleComparison(t, seed, inventory.Limits{
 			MaxSeatCount: 4096, MaxSectionCount: 128, ExpiredRetentionSeconds: 2, SweepBudget: 1 + random.IntN(8),
 		})
-		c.executeSetup(generator.GenerateSetup())
+		c.executeSetup(generator.GenerateSetup(), false)
 		for range 100 {
 			batches := make([]multibatch.Batch, 1+random.IntN(30))
 			for index := range batches {

@@ -18,7 +18,7 @@ func (m *Machine) acceptsSearch(event *reservation.Event, resolved *resolvedClas
 
 // decidesSearch reports whether resolved.class has all the seats that event may take.
 func (resolved *resolvedClass) decidesSearch(event *reservation.Event) bool {
-	return resolved.class != nil && event.Section&^reservation.SearchPriceLevels == 0
+	return resolved.class != nil && !resolved.hasPools && event.Section&^reservation.SearchPriceLevels == 0
 }
 
 // executeSearch executes a commandSearch whose reservation ID is new.
