@@ -62,6 +62,20 @@ func reserveProcessor() (release func()) {
 	}
 }
 
+// ReserveProcessors adds processors for count goroutines that compute for long, so that they leave the spare ones to
+// others. It does nothing without ClaimProcessors.
+func ReserveProcessors(count int) (release func()) {
+	var releases []func()
+	for len(releases) < count && hasClaimedProcessors.Load() {
+		releases = append(releases, reserveProcessor())
+	}
+	return func() {
+		for _, release := range releases {
+			release()
+		}
+	}
+}
+
 // yieldLocally starts a new time slice on the same thread. runtime.Gosched and preemption instead
 // put the goroutine on the global queue and wake another thread, which may take it. The runtime
 // keeps this symbol for external callers (go.dev/issue/67401).

@@ -5,6 +5,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
 	"github.com/palomar-seats/packlog/internal/network/eventloop"
+	"github.com/palomar-seats/packlog/internal/platform/workerpool"
 )
 
 // workerPool runs a replica's blocking work. Each worker is an event loop without sockets: posting to
@@ -13,10 +14,13 @@ type workerPool struct {
 	owner *eventloop.Loop
 	loops [replica.WorkerCount]*eventloop.Loop
 	group sync.WaitGroup
+	// releaseProcessors frees those of the executor's own workers.
+	releaseProcessors func()
 }
 
 func startWorkers(owner *eventloop.Loop, pinsExecution bool) (*workerPool, error) {
 	pool := &workerPool{owner: owner}
+	pool.releaseProcessors = sync.OnceFunc(eventloop.ReserveProcessors(workerpool.GetDefault().GetWorkerCount() - 1))
 	for worker := range pool.loops {
 		loop, err := eventloop.NewLoop(eventloop.LoopOptions{IsPinned: pinsExecution &&
 			replica.Worker(worker) == replica.WorkerApply})
@@ -57,4 +61,5 @@ func (p *workerPool) stop() {
 		}
 	}
 	p.group.Wait()
+	p.releaseProcessors()
 }
