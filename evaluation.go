@@ -36,10 +36,7 @@ type Evaluation struct {
 // Answer declares that Results is complete, and stays right until one of readKeys is written. A key is any number
 // for a part of the state, such as an account's ID. Parts that share a key cost only speed.
 func (e *Evaluation) Answer(readKeys ...uint64) {
-	e.IsAnswered = true
-	for _, key := range readKeys {
-		e.ReadKeys = append(e.ReadKeys, key)
-	}
+	e.IsAnswered, e.ReadKeys = true, append(e.ReadKeys, readKeys...)
 }
 
 // EventCounter is a [BatchEvaluator] whose state counts all events, including those without an effect.

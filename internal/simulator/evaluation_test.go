@@ -37,8 +37,8 @@ func (w *rereadingWorkload) GenerateRequest() []byte {
 func (w *rereadingWorkload) GetApplication() *packlog.Application {
 	application := w.ticketingWorkload.GetApplication()
 	if newStateMachine := application.NewStateMachine; w.omitsReadKeys {
-		application.NewStateMachine = func(store *statestore.Store, limits packlog.Limits) (packlog.StateMachine, error) {
-			machine, err := newStateMachine(store, limits)
+		application.NewStateMachine = func(store *statestore.Store, _ packlog.Limits) (packlog.StateMachine, error) {
+			machine, err := newStateMachine(store, nil)
 			machine.(*observedMachine).omitsReadKeys = true
 			return machine, err
 		}

@@ -9,8 +9,8 @@ const (
 	minTrialInterval, maxTrialInterval = 4, 128
 	// Evaluation takes CPU time from other threads, so it must lower the elapsed time to maxDurationRatio.
 	maxDurationRatio = 0.9
-	// Answered batches are the cheap ones, so evaluation cannot pay below minEvaluatedFraction.
-	minEvaluatedFraction = 0.4
+	// Answered batches are the cheap ones, so evaluation cannot pay below minEvaluatedPercent.
+	minEvaluatedPercent = 40
 )
 
 // applySample describes the application of some prepares.
@@ -39,7 +39,7 @@ func (s *evaluationSelector) addSample(sample applySample) {
 	period.batchCount += sample.batchCount
 	period.evaluatedCount += sample.evaluatedCount
 	period.duration += sample.duration
-	hasFewAnswers := s.isEvaluating() && float64(period.evaluatedCount) < minEvaluatedFraction*float64(period.batchCount)
+	hasFewAnswers := s.isEvaluating() && 100*period.evaluatedCount < minEvaluatedPercent*period.batchCount
 	if period.batchCount < batchesPerPeriod && (!hasFewAnswers || !s.isInTrial) {
 		return
 	}

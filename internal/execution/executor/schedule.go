@@ -13,7 +13,7 @@ var (
 	minSharedSize, minBacklogSize = 512, 64
 	// seriesSize batches are evaluated against one state. A longer series has more conflicts.
 	seriesSize = 1024
-	// batchesPerEvaluationJob is enough to overlap the cache misses, and batchesPerCodecJob to repay a job's own misses.
+	// An evaluation overlaps the cache misses of its batches, and a job of the codec repays its own.
 	batchesPerEvaluationJob, batchesPerCodecJob = 64, 256
 )
 

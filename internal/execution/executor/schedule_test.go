@@ -80,7 +80,8 @@ func (c *scheduleComparison) executeBatches(batches []multibatch.Batch, packSize
 		case !maps.EqualFunc(chunks, expectedChunks, bytes.Equal):
 			t.Fatalf("the states after op %d differ", prepare.Op)
 		case statistics != c.serial.GetStatistics():
-			t.Fatalf("the statistics after op %d are %+v, expected %+v", prepare.Op, statistics, c.serial.GetStatistics())
+			t.Fatalf("the statistics after op %d are %+v, expected %+v", prepare.Op, statistics,
+				c.serial.GetStatistics())
 		}
 	}
 	return expectedReplies
@@ -158,7 +159,8 @@ func TestConcurrentSchedulesMatchSerialExecutionOfAllOperations(t *testing.T) {
 			}
 			c.serial.advanceTime(time.Duration(random.IntN(400)) * time.Millisecond)
 			for index, reply := range c.executeBatches(batches, 1+random.IntN(8)) {
-				generator.ObserveResults(eventview.ViewEvents(batches[index].Events), eventview.ViewResults(reply.Results))
+				generator.ObserveResults(eventview.ViewEvents(batches[index].Events),
+					eventview.ViewResults(reply.Results))
 			}
 		}
 		evaluatedCount += c.getEvaluatedCount()

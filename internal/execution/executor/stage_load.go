@@ -20,7 +20,8 @@ func (l *stageLoad) addWork(start, end time.Time) {
 	l.busyDuration += end.Sub(start)
 	if elapsed := end.Sub(l.periodStart); elapsed >= stageLoadPeriod {
 		load := float64(l.busyDuration) / float64(elapsed)
-		*l = stageLoad{isSaturated: load >= minSaturatedLoad || l.isSaturated && load > maxUnsaturatedLoad, periodStart: end}
+		l.isSaturated = load >= minSaturatedLoad || l.isSaturated && load > maxUnsaturatedLoad
+		l.periodStart, l.busyDuration = end, 0
 	}
 }
 
