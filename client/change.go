@@ -74,7 +74,7 @@ type Change struct {
 	// ExpiresAt is in Unix seconds. It is set if State is SeatHeld or SeatExpired.
 	ExpiresAt uint32
 	// Credential names the sender of the event. In an expiry or a snapshot it names the creator of the reservation.
-	// It is empty without TLS, and for the requests of a gateway or a cluster of version 0.4.
+	// It is empty without TLS, and for changes that release 0.4 has logged.
 	Credential string
 	// Allocation and PriceLevel are those under which the seat was held. Both are empty in a section without classes.
 	Allocation, PriceLevel string

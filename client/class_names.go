@@ -41,7 +41,7 @@ func (o Operations) CheckSearchClasses(ctx context.Context, events []reservation
 
 func isDecomposed(name reservation.ClassName) bool { return eventview.ComposeName(name[:]) }
 
-// checkDecomposedNames has the cluster resolve these names, because only rules version 3 tries their composed form.
+// checkDecomposedNames has the cluster resolve these names, because it also tries their composed form.
 func (o Operations) checkDecomposedNames(ctx context.Context, events []reservation.Event) error {
 	var lookups []reservation.Event
 	for _, event := range events {

@@ -2,17 +2,11 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/url"
 
 	"github.com/palomar-seats/packlog/reservation"
 )
-
-// ErrSnapshotUnsupported is never returned.
-//
-// Deprecated: Every node of version 0.4 or later has snapshots of lists.
-var ErrSnapshotUnsupported = errors.New("the node has no snapshots of lists")
 
 // GetSeatMap reads the state of every seat of a show. It may lack the writes of the last SeatMap.MaxStalenessMs.
 func (c *HTTPClient) GetSeatMap(ctx context.Context, show uint32) (*reservation.SeatMap, error) {

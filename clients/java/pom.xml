@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>com.palomarseats</groupId>
   <artifactId>packlog</artifactId>
-  <version>0.6.0</version>
+  <version>0.7.0</version>
   <description>Client for packlog, a replicated log for ticket reservations</description>
 
   <properties>

@@ -54,8 +54,9 @@ func substituteVariables(value any, variables object) any {
 	return value
 }
 
-// defaultSilenceTimeout is the time after which an HTTP client with its default settings repeats an attempt.
-const defaultSilenceTimeout = 500 * time.Millisecond
+// minRepetitionDelay is the time after which an HTTP client with its default settings may repeat an attempt: it
+// announces 450 ms, and the node answers after seven eighths of that.
+const minRepetitionDelay = 390 * time.Millisecond
 
 // isAnswerOfRepetition reports whether value has an unknown outcome, or a status that only a repeated write gets.
 func isAnswerOfRepetition(value any) bool {
@@ -70,7 +71,7 @@ func isAnswerOfRepetition(value any) bool {
 }
 
 // runCase stops at the first unexpected answer. mayBeRepeated says that it is the answer of a repeated write, and has
-// taken at least defaultSilenceTimeout.
+// taken at least minRepetitionDelay.
 func runCase(
 	t *testing.T, current implementation, d *driver, steps []conformanceStep, show uint32,
 ) (mayBeRepeated bool, _ error) {
@@ -88,7 +89,7 @@ func runCase(
 		startTime := time.Now()
 		answer, err := d.checkAnswer(t.Context(), step.Call, arguments, expected)
 		if err != nil {
-			return current.isHTTP && time.Since(startTime) >= defaultSilenceTimeout && isAnswerOfRepetition(answer), err
+			return current.isHTTP && time.Since(startTime) >= minRepetitionDelay && isAnswerOfRepetition(answer), err
 		}
 		if result, _ := answer["result"].(object); step.Save != "" {
 			variables[step.Save] = result[step.Save]

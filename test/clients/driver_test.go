@@ -30,7 +30,7 @@ type driver struct {
 	process *os.Process
 }
 
-func startDriver(t *testing.T, current implementation, target endpoints) *driver {
+func startDriver(t testing.TB, current implementation, target endpoints) *driver {
 	if current.command == nil {
 		return &driver{runCommand: newGoDriver(t, target).runCommand}
 	}
@@ -109,7 +109,7 @@ func (d *driver) checkAnswer(ctx context.Context, call string, arguments, expect
 }
 
 // expectAnswer returns the result of the answer, if that is an object.
-func (d *driver) expectAnswer(t *testing.T, call string, arguments, expected object) object {
+func (d *driver) expectAnswer(t testing.TB, call string, arguments, expected object) object {
 	t.Helper()
 	answer, err := d.checkAnswer(t.Context(), call, arguments, expected)
 	require.NoError(t, err)

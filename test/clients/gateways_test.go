@@ -27,7 +27,9 @@ func serveCall(writer http.ResponseWriter, request *http.Request) {
 	switch request.URL.Path {
 	case "/v1/changes":
 		respondWithText(200, feedEnd)(writer, request)
-	case "/v1/gateways", "/v1/fences":
+	case "/v1/fences":
+		respondWithText(200, `{"fenced":true}`)(writer, request)
+	case "/v1/gateways":
 		respondWithError(404, "unknown_path", "not_applied")(writer, request)
 	default:
 		respondWithResult(200, "ok")(writer, request)

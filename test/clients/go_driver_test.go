@@ -35,7 +35,7 @@ type commandArguments struct {
 	CustomerID                       reservation.ID `json:"customer_id"`
 }
 
-func newGoDriver(t *testing.T, target endpoints) *goDriver {
+func newGoDriver(t testing.TB, target endpoints) *goDriver {
 	settings := client.Config{Addresses: target.clientAddresses, CredentialFile: target.credentialFile}
 	session, err := client.Connect(t.Context(), settings)
 	require.NoError(t, err)

@@ -47,7 +47,6 @@ func TestClientNeverReturnsToAReplacedHistory(t *testing.T) {
 		expected   object
 	}{
 		{"first history", "apply", script{respondInHistory(firstID, success)}, applied},
-		{"release 0.4 before a fork", "apply", script{success}, applied},
 		{"request names the history", "apply", script{requireHistory(firstID, success)}, applied},
 		{"fork", "apply", script{respondInHistory(forkID, success)}, applied},
 		{"refusal is not applied", "apply", script{oldRefusal, oldRefusal, requireHistory(forkID, rejection)},
@@ -56,7 +55,7 @@ func TestClientNeverReturnsToAReplacedHistory(t *testing.T) {
 			script{respondInHistory(firstID, success), requireHistory(forkID, rejection)}, unknown},
 		{"rejection of the replaced history", "apply",
 			script{respondInHistory(firstID, rejection), requireHistory(forkID, success)}, applied},
-		{"release 0.4 after a fork", "apply", script{success, requireHistory(forkID, rejection)}, unknown},
+		{"result without a history", "apply", script{success, requireHistory(forkID, rejection)}, unknown},
 		{"feed", "read_changes", script{oldRefusal, respondInHistory(firstID, formatFeed("a-5-0")),
 			formatFeed("a-5-0"), requireHistory(forkID, formatFeed("b-5-0"))}, changes},
 		{"restore", "apply",

@@ -29,7 +29,7 @@ type scriptedNode struct {
 }
 
 func (n *scriptedNode) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	if request.URL.Path == "/v1/gateways" { // As in release 0.4.
+	if request.URL.Path == "/v1/gateways" { // The client then pins no cluster.
 		respondWithError(404, "unknown_path", "not_applied")(writer, request)
 		return
 	}

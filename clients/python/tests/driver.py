@@ -7,6 +7,7 @@ import sys
 import threading
 from collections.abc import AsyncIterator, Coroutine, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from typing import Any, TypeVar, cast
 from uuid import UUID
 
@@ -17,6 +18,7 @@ from packlog.events import Event
 from packlog.models import Change, Operation, Page, SeatMap, Status
 
 T = TypeVar("T")
+MAX_THREAD_COUNT = 1024
 EVENT_DECODERS = {
     event_type.__struct_config__.tag: msgspec.json.Decoder(event_type) for event_type in Event.__subclasses__()
 }
@@ -121,11 +123,25 @@ class Driver:
             next_offset = batch.next_offset
         return {"changes": changes, "next_offset": next_offset}
 
-    def run_command(self, line: str) -> None:
-        command = msgspec.json.decode(line)
+    def run_command(self, command: dict[str, Any]) -> None:
+        with self.write_answer(command) as answer:
+            answer["result"] = getattr(self, command["call"])(**command["arguments"])
+
+    async def run_apply_task(self, client: packlog.AsyncClient, command: dict[str, Any]) -> None:
+        """Is `run_command` without a thread for each concurrent call."""
+        arguments = command["arguments"]
+        with self.write_answer(command) as answer:
+            answer["result"] = await client.apply(
+                parse_event(arguments["event"]),
+                idempotency_key=arguments.get("idempotency_key"),
+                timeout=arguments.get("timeout_ms", 30_000) / 1000,
+            )
+
+    @contextmanager
+    def write_answer(self, command: dict[str, Any]) -> Iterator[dict[str, object]]:
         answer = {"id": command["id"]}
         try:
-            answer["result"] = getattr(self, command["call"])(**command["arguments"])
+            yield answer
         except packlog.RejectionError as error:
             answer |= {"error": "rejected", "status": error.status}
         except packlog.NotAppliedError as error:
@@ -148,9 +164,12 @@ def main() -> None:
     if silence_timeout_ms := os.environ.get("SILENCE_TIMEOUT_MS"):
         options["silence_timeout"] = int(silence_timeout_ms) / 1000
     driver = Driver(client_type(addresses.split(","), credential_file or None, **options))
-    with ThreadPoolExecutor(64) as executor:
-        for line in sys.stdin.buffer:
-            executor.submit(driver.run_command, line.decode())
+    with ThreadPoolExecutor(MAX_THREAD_COUNT) as executor:
+        for command in map(msgspec.json.decode, sys.stdin.buffer):
+            if isinstance(driver.client, packlog.AsyncClient) and command["call"] == "apply":
+                asyncio.run_coroutine_threadsafe(driver.run_apply_task(driver.client, command), driver.loop)
+            else:
+                executor.submit(driver.run_command, command)
 
 
 if __name__ == "__main__":

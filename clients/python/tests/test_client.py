@@ -8,6 +8,7 @@ import pickle
 import socket
 import subprocess
 import sys
+import threading
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -26,6 +27,7 @@ from packlog import (
     create_id,
     get_seat_state,
 )
+from packlog._admission import CallWindow
 from packlog._connections import ConnectionPool
 from packlog._directory import Directory, Node
 from packlog._policy import Attempt, Failure, Policy, Response
@@ -216,7 +218,7 @@ def test_close_does_not_cancel_a_caller_that_resolves_a_host(monkeypatch: pytest
 
 
 def test_cancelled_write_is_fenced_before_the_next_call() -> None:
-    policy = Policy(["a:1"], None, 30, 0.5, disable_discovery=True)
+    policy = Policy(["a:1"], None, 30, 0.5, disable_discovery=True, window=CallWindow(8, threading.Event))
     write = policy.run_call(build_operation(HOLD, None), math.inf)
     attempt = next(write)
     write.close()
@@ -228,7 +230,7 @@ def test_cancelled_write_is_fenced_before_the_next_call() -> None:
 
 
 def test_learns_gateways_after_the_preferred_one_is_removed(monkeypatch: pytest.MonkeyPatch) -> None:
-    policy = Policy(["a:1", "b:1"], None, 30, 0.5, disable_discovery=False)
+    policy = Policy(["a:1", "b:1"], None, 30, 0.5, disable_discovery=False, window=CallWindow(8, threading.Event))
     clock = [time.monotonic()]
     monkeypatch.setattr(time, "monotonic", lambda: clock[0])
 

@@ -3,10 +3,12 @@
 import json
 import math
 import os
+import threading
 import time
 
 import pytest
 
+from packlog._admission import CallWindow
 from packlog._policy import Attempt, BackgroundTask, Failure, Policy, Response
 
 
@@ -17,7 +19,7 @@ def build_lineage(cluster_id: str) -> Response:
 
 def has_successor(monkeypatch: pytest.MonkeyPatch, answers: list[Response | Failure], pause: float = 0) -> bool:
     """Runs a check in which the second of two nodes gives `answers`, while the clock advances by `pause` seconds."""
-    policy = Policy(["a:1", "b:1"], None, 30, 0.5, disable_discovery=False)
+    policy = Policy(["a:1", "b:1"], None, 30, 0.5, disable_discovery=False, window=CallWindow(8, threading.Event))
     clock = [time.monotonic()]
     monkeypatch.setattr(time, "monotonic", lambda: clock[0])
     check = policy._fetch_successor(policy.directory.nodes["a:1"], "original", math.inf)
@@ -49,7 +51,7 @@ def test_probe_is_repeated_after_a_closed_connection(monkeypatch: pytest.MonkeyP
 
 
 def test_forked_child_starts_its_own_check(monkeypatch: pytest.MonkeyPatch) -> None:
-    policy = Policy(["a:1"], None, 30, 0.5, disable_discovery=False)
+    policy = Policy(["a:1"], None, 30, 0.5, disable_discovery=False, window=CallWindow(8, threading.Event))
 
     def has_started_check() -> bool:
         policy._node_with_other_cluster = policy.directory.current_node

@@ -274,10 +274,10 @@ export class HttpTransport {
     const { current } = this.#histories;
     const clusterId = response.headers['packlog-cluster']?.toString();
     const successor = this.settings.clusterId === undefined ? parseSuccessor(response) : undefined;
-    // A node of release 0.4 cannot show that it has followed a fork.
+    // Only an error may lack the header, such as that of a proxy or a starting node.
     const isAccepted = history
       ? this.#adoptHistory(history, true)
-      : !current?.forkNumber || response.statusCode !== 200;
+      : current === undefined || response.statusCode !== 200;
     if (isAccepted && successor === undefined) {
       this.#learnedClusterId ??= clusterId;
       return;

@@ -1,4 +1,3 @@
-import { isDeepStrictEqual } from 'node:util';
 import { createNameLookup, EVENT_FLAGS, SALE_STATE_CODES, TABLE_CODES, type UnknownName } from './codes.js';
 import { NotAppliedError, OutcomeUnknownError, RejectionError } from './errors.js';
 import { copyEventFields, getSeatStateName, MAX_EVENT_COUNT } from './events.js';
@@ -484,7 +483,7 @@ export abstract class Operations {
     submit: SubmitFunction,
   ): Promise<void> {
     const missingNames = new Set(priceLevels);
-    // The cluster resolves a decomposed name, because only rules version 3 tries its composed form.
+    // The cluster resolves a decomposed name, because it also tries its composed form.
     for (const priceLevel of priceLevels.filter((name) => name !== name.normalize())) {
       const results = await submit([{ operation: 'lookup_availability', show, section, priceLevel }]);
       if (results.every(isSuccess)) missingNames.delete(priceLevel);
@@ -725,7 +724,6 @@ export abstract class Operations {
    * requests, it repeats them until they agree. options applies to each request.
    */
   async getReservation(reservationId: Id, options?: RequestOptions): Promise<Ticket[]> {
-    let previous: Ticket[] = [];
     for (let readCount = INITIAL_RESERVATION_READ_COUNT; ;) {
       const events = Array.from({ length: readCount }, (_, value): Event => ({
         operation: 'lookup_reservation',
@@ -743,13 +741,9 @@ export abstract class Operations {
         const [show, section] = decodeWords(result);
         return { show, section, seat: result.seat, state: result.state, expiresAt: result.expiresAt };
       });
-      // Words 2 and 3 are a digest of all seats. They are 0 in a small reservation, and before rules version 3.
+      // Words 2 and 3 are a digest of all seats. They are 0 in a small reservation, which one request reads.
       const digests = new Set(results.filter(isSuccess).map((result) => decodeWords(result).slice(2).join()));
-      const isConsistent =
-        digests.size === 1 &&
-        (!digests.has('0,0') || readCount <= MAX_EVENT_COUNT || isDeepStrictEqual(tickets, previous));
-      if (tickets.length === seatCount && isConsistent) return tickets;
-      previous = tickets;
+      if (tickets.length === seatCount && digests.size === 1) return tickets;
       readCount = seatCount;
     }
   }

@@ -33,10 +33,7 @@ it('follows forks and restores over HTTP, and never returns to a replaced histor
     reader.close();
     server.close();
   });
-  for (history of [FIRST, undefined, FORK]) {
-    checksRequests = history !== undefined;
-    await reader.getLayout(1);
-  }
+  for (history of [FIRST, FORK]) await reader.getLayout(1);
 
   history = FIRST;
   await assert.rejects(reader.getLayout(1), { name: 'NotAppliedError', message: /serves history a/ });

@@ -22,7 +22,8 @@ class OneReservation extends Operations {
     const results = events.map(({ value = 0 }): Result => {
       const seat = this.seats[value];
       if (seat === undefined) return { ...EMPTY_RESULT, status: 'reservation_not_found' };
-      return { ...EMPTY_RESULT, seat, quantity: this.seats.length };
+      const payload = this.seats.length.toString(16).padStart(32, '0'); // The digest of the seats.
+      return { ...EMPTY_RESULT, seat, quantity: this.seats.length, payload };
     });
     this.requestCount++;
     if (this.requestCount === this.releaseAfter) this.seats.shift();

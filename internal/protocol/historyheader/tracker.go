@@ -91,8 +91,8 @@ func (t *Tracker) CheckResponse(response *http.Response) error {
 		return &MismatchError{ID: id, ExpectedID: t.current, isRefusal: isRefusal, clusterID: successorID}
 	case id == t.current:
 		t.isPreset = false
-	case id.IsZero(): // A node of version 0.4 cannot show that it has followed a fork.
-		if t.current.GetForkNumber() > 0 && response.StatusCode == http.StatusOK {
+	case id.IsZero(): // Only an error may lack the header, such as that of a proxy or a starting node.
+		if response.StatusCode == http.StatusOK {
 			return &MismatchError{ExpectedID: t.current}
 		}
 	case t.current.IsZero() || id.IsSuccessorOf(t.current):

@@ -18,7 +18,7 @@ func TestTrackerNeverReturnsToAReplacedHistory(t *testing.T) {
 	}{
 		{wire.HistoryID{}, wire.HistoryID{}, true},
 		{firstID, firstID, true},
-		{wire.HistoryID{}, firstID, true},
+		{wire.HistoryID{}, firstID, false},
 		{forkID, forkID, true},
 		{firstID, forkID, false},
 		{wire.HistoryID{}, forkID, false},

@@ -1,9 +1,9 @@
 import asyncio
 import math
 import os
-import time
 import weakref
 from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
+from contextlib import suppress
 from typing import Self, TypeVar, cast
 from uuid import UUID
 
@@ -11,10 +11,10 @@ import aiohttp
 import msgspec
 from yarl import URL
 
+from ._admission import DEFAULT_MAX_CALL_COUNT, CallWindow, Wait
 from ._connector import CheckingConnector
 from ._credential import SERVER_NAME
 from ._directory import DEFAULT_SILENCE_TIMEOUT
-from ._errors import NotAppliedError
 from ._feed import ChangeBatch, Feed, FeedOptions
 from ._history import HISTORY_HEADER
 from ._payment import build_confirmation, convert_payment_errors
@@ -52,10 +52,7 @@ async def _read_response(response: aiohttp.ClientResponse) -> Response:
 
 
 class AsyncClient:
-    """Is `Client` for one asyncio event loop. A write whose task is cancelled has an unknown outcome.
-
-    At most `max_call_count` calls run at once, each on its own connection. Further ones wait within their timeout.
-    """
+    """Is `Client` for one asyncio event loop. A write whose task is cancelled has an unknown outcome."""
 
     def __init__(
         self,
@@ -65,12 +62,10 @@ class AsyncClient:
         timeout: float = DEFAULT_TIMEOUT,
         silence_timeout: float = DEFAULT_SILENCE_TIMEOUT,
         disable_discovery: bool = False,
-        max_call_count: int = 128,
+        max_call_count: int = DEFAULT_MAX_CALL_COUNT,
     ) -> None:
-        if max_call_count < 1:
-            raise ValueError(f"max_call_count is {max_call_count}, expected at least 1")
-        self._policy = Policy(addresses, credential_file, timeout, silence_timeout, disable_discovery)
-        self._call_slots = asyncio.Semaphore(max_call_count)
+        window = CallWindow(max_call_count, asyncio.Event)
+        self._policy = Policy(addresses, credential_file, timeout, silence_timeout, disable_discovery, window)
         self._session: aiohttp.ClientSession | None = None  # It needs a running event loop.
         self._connector: CheckingConnector | None = None
         self._io_timeouts: set[asyncio.Timeout] = set()
@@ -196,15 +191,7 @@ class AsyncClient:
         deadline = self._policy.compute_deadline(timeout)
         if self._idle_timer is None:
             self._schedule_idle_refresh()
-        try:
-            async with asyncio.timeout(deadline - time.monotonic() if self._call_slots.locked() else None):
-                await self._call_slots.acquire()
-        except TimeoutError:
-            raise NotAppliedError("timeout", "max_call_count other calls were running") from None
-        try:
-            return await self._run_steps(self._policy.run_call(request, deadline))
-        finally:
-            self._call_slots.release()
+        return await self._run_steps(self._policy.run_call(request, deadline))
 
     def _schedule_idle_refresh(self) -> None:
         reference = weakref.ref(self)
@@ -229,6 +216,11 @@ class AsyncClient:
                     task = asyncio.create_task(self._run_steps(step.steps))
                     self._background_tasks.add(task)
                     task.add_done_callback(self._background_tasks.discard)
+                    step = next(steps)
+                elif isinstance(step, Wait):
+                    with suppress(TimeoutError):
+                        async with asyncio.timeout(step.seconds):
+                            await cast(asyncio.Event, step.signal).wait()
                     step = next(steps)
                 else:
                     await asyncio.sleep(step)

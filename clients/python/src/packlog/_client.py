@@ -13,6 +13,7 @@ from uuid import UUID
 
 import msgspec
 
+from ._admission import DEFAULT_MAX_CALL_COUNT, CallWindow, Wait
 from ._connections import ConnectionPool
 from ._directory import DEFAULT_SILENCE_TIMEOUT
 from ._exchange import exchange_messages
@@ -42,11 +43,12 @@ def _read_response(response: HTTPResponse) -> Response:
 
 
 class Client:
-    """A blocking client. Share one between the threads of a process; each concurrent call takes a connection.
+    """A blocking client. Share one between the threads of a process.
 
     `addresses` has the http_address of at least one node. `credential_file` enables TLS. `timeout` is the default
     limit of a call with all its attempts, in seconds. After `silence_timeout` seconds without an answer, a call tries
-    another node. `disable_discovery` confines the client to `addresses`.
+    another node. `disable_discovery` confines the client to `addresses`. At most `max_call_count` calls are in the
+    network, each on its own connection. Further ones wait within their timeout.
     """
 
     def __init__(
@@ -57,8 +59,10 @@ class Client:
         timeout: float = DEFAULT_TIMEOUT,
         silence_timeout: float = DEFAULT_SILENCE_TIMEOUT,
         disable_discovery: bool = False,
+        max_call_count: int = DEFAULT_MAX_CALL_COUNT,
     ) -> None:
-        self._policy = Policy(addresses, credential_file, timeout, silence_timeout, disable_discovery)
+        window = CallWindow(max_call_count, threading.Event)
+        self._policy = Policy(addresses, credential_file, timeout, silence_timeout, disable_discovery, window)
         self._pool = ConnectionPool(self._policy.credential)
         self._disable_discovery = disable_discovery
         self._refreshing_process_id = 0
@@ -193,6 +197,9 @@ class Client:
                 elif isinstance(step, BackgroundTask):
                     with suppress(RuntimeError):  # Without a thread, the check of the lineage expires.
                         threading.Thread(target=self._run_steps, args=(step.steps,), daemon=True).start()
+                    step = next(steps)
+                elif isinstance(step, Wait):
+                    cast(threading.Event, step.signal).wait(step.seconds)
                     step = next(steps)
                 else:
                     time.sleep(step)

@@ -11,6 +11,7 @@ DEFAULT_SILENCE_TIMEOUT = 0.5
 _MIN_SILENCE_TIMEOUT = 0.1
 _MAX_SILENCE_TIMEOUT = 12.0  # A node answers with 504 after 10 s.
 _RAISED_TIMEOUT_DURATION = 10.0
+_OVERLOAD_MOVE_INTERVAL = 1.0
 _FAILURE_RETENTION = 60.0
 _MAX_LEARNED_FAILURE_COUNT = 2
 _ADDRESS_PATTERN = re.compile(r"(?:(?:[\w-]{1,63}\.)*[\w-]{1,63}\.?|\[[0-9a-fA-F:.]+\]):(\d{1,5})", re.ASCII)
@@ -44,6 +45,7 @@ class Directory:
         self._silence_timeout = silence_timeout
         self._raised_timeout = (silence_timeout, -math.inf)
         self._learned_failure_count = 0
+        self._overload_move_time = -math.inf
         self.nodes = self._configured_nodes
         self.current_node = self.get_preferred_node()
 
@@ -74,6 +76,13 @@ class Directory:
                 (self.nodes if count < _MAX_LEARNED_FAILURE_COUNT else self._configured_nodes).values(),
                 key=lambda node: (max(node.failure_time, oldest_time), node.zone == failed_node.zone, node.priority),
             )
+
+    def leave_overloaded_node(self, node: Node) -> bool:
+        """Returns whether another node is current. It moves rarely, because each move costs handshakes."""
+        if self.current_node is node and time.monotonic() >= self._overload_move_time:
+            self._overload_move_time = time.monotonic() + _OVERLOAD_MOVE_INTERVAL
+            self.leave_node(node)
+        return self.current_node is not node
 
     def get_silence_timeout(self) -> float:
         timeout, end_time = self._raised_timeout

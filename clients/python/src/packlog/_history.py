@@ -45,8 +45,8 @@ class HistoryTracker:
             previous = self.current
             if value == previous:
                 return True
-            if not _VALUE_PATTERN.fullmatch(value):  # A node of release 0.4 cannot show that it has followed a fork.
-                return not previous or _get_fork_number(previous) == 0
+            if not _VALUE_PATTERN.fullmatch(value):
+                return False
             if previous:
                 is_replaced = _is_successor(previous, value) or value in self._abandoned
                 if is_replaced or (has_service and not _is_successor(value, previous)):

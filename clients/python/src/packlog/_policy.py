@@ -10,6 +10,7 @@ from typing import TypeVar
 
 import msgspec
 
+from ._admission import CallWindow, Ticket, Wait
 from ._credential import load_credential
 from ._directory import Directory, Node
 from ._errors import NotAppliedError, OutcomeUnknownError, RejectionError, convert_error
@@ -31,6 +32,10 @@ _IDLE_REFRESH_INTERVAL = 10.0
 GATEWAYS_HEADER = "Packlog-Gateways"
 _GATEWAYS_REQUEST = build_read(GatewayList, "gateways")
 _CLUSTER_HEADER = "Packlog-Cluster"
+_TIMEOUT_HEADER = "Packlog-Timeout-Ms"
+_MAX_RESPONSE_MARGIN = 0.05
+_MAX_TIME_RESERVE = 0.25
+_OVERLOAD_CODES = ("overloaded", "deadline_exceeded")
 _MAX_ROUND_SIZE = 3
 _MIN_BACKOFF = 0.05
 _MAX_BACKOFF = 1.0
@@ -69,6 +74,8 @@ class Failure:
     is_silence: bool = False
     retry_after: float = 0.0
     """Is positive if the same node takes the request after that many seconds."""
+    overload_delay: float = 0.0
+    """Is positive if the node is overloaded. Another node may take the request earlier."""
     history: str = ""
     """The header of a node that serves another history."""
     excludes_earlier_attempts: bool = False
@@ -82,8 +89,8 @@ class BackgroundTask:
     steps: "Steps[None]"
 
 
-Steps = Generator[Attempt | BackgroundTask | float, Response | Failure | None, T]
-"""A call. It yields each attempt to send, a task to start, or the seconds to sleep."""
+Steps = Generator[Attempt | BackgroundTask | Wait | float, Response | Failure | None, T]
+"""A call. It yields each attempt to send, a task to start, a wait for a slot, or the seconds to sleep."""
 
 
 @dataclass(slots=True)
@@ -96,6 +103,11 @@ class _LineageCheck:
 
 @dataclass(slots=True)
 class _CallState:
+    window: CallWindow
+    ticket: Ticket
+    deadline: float
+    attempt_deadline: float
+    """A later attempt would probably be abandoned."""
     open_token: FencingToken | None = None
     """The token of the last attempt that may apply later. Any earlier token has been fenced."""
 
@@ -129,7 +141,9 @@ class Policy:
         timeout: float,
         silence_timeout: float,
         disable_discovery: bool,
+        window: CallWindow,
     ) -> None:
+        self._window = window
         self.timeout = timeout
         self.compute_deadline(timeout)
         self.directory = Directory(addresses, silence_timeout)
@@ -209,9 +223,11 @@ class Policy:
         if (mismatch := self.check_history(node, response.history)) and response.history:
             mismatch.may_apply = failure.may_apply
             return mismatch
+        delay = max(int(response.retry_after) if response.retry_after.isdecimal() else 1, 1) * random.uniform(1, 1.5)
         if response.status_code == 429:
-            seconds = int(response.retry_after) if response.retry_after.isdecimal() else 1
-            failure.retry_after = seconds * random.uniform(1, 1.5)
+            failure.retry_after = delay
+        elif body.error in _OVERLOAD_CODES:
+            failure.overload_delay = delay
         return failure
 
     def _decode_answer(self, node: Node, request: Request[T], answer: Response | Failure | None) -> T | Failure:
@@ -269,7 +285,7 @@ class Policy:
         if self.compute_idle_delay() > 0:
             return
         self._activity_time = time.monotonic()
-        # A client without a digest has no discovery, or has not reached a node of release 0.6.
+        # A client without a digest has no discovery, or has not reached a node.
         for _ in range(min(len(self.directory.nodes), _MAX_ROUND_SIZE) if self._gateway_digest else 0):
             node = self.directory.current_node
             failure = yield from self._read_gateways(node, math.inf, closes_connection=True)
@@ -375,45 +391,71 @@ class Policy:
         """The caller must close the generator if it stops early."""
         self.check_open()
         self._activity_time = time.monotonic()
-        yield from self.discover_gateways(deadline)
-        yield from self.follow_restored_cluster(deadline)
-        yield from self.refresh_gateways(deadline)
-        if not request.is_cached and (token := self._tokens.current).needs_fence:
-            yield from self._fence_token(token, deadline)
-        state = _CallState()
+        reserve = min((deadline - self._activity_time) / 4, _MAX_TIME_RESERVE)
+        window = self._window = self._window.get_process_window()
+        ticket = Ticket(request.reservation_ids, request.is_urgent, deadline - 2 * reserve)
+        state = _CallState(window, ticket, deadline, deadline - reserve)
+        window.add_ticket(ticket)
         try:
-            return (yield from self._send_attempts(request, deadline, state))
+            yield from self.discover_gateways(deadline)
+            yield from self.follow_restored_cluster(deadline)
+            yield from self.refresh_gateways(deadline)
+            if not (yield from window.acquire_slot(ticket)):
+                self.check_open()
+                raise NotAppliedError("timeout", "earlier calls filled max_call_count or had the same reservation")
+            if not request.is_cached and (token := self._tokens.current).needs_fence:
+                yield from self._send_attempts(build_fence(token.value), state)
+                self._tokens.replace_token(token)
+            return (yield from self._send_attempts(request, state))
         finally:
             if state.open_token:
                 state.open_token.needs_fence = True
+            window.remove_ticket(ticket)
 
-    def _fence_token(self, token: FencingToken, deadline: float) -> Steps[None]:
+    def _send_attempt(self, attempt: Attempt, request: Request[T], state: _CallState) -> Steps[T | Failure]:
+        """Lets the node refuse the attempt before the socket's timeout, which would cost the connection."""
+        timeout = attempt.silence_timeout - min(attempt.silence_timeout / 10, _MAX_RESPONSE_MARGIN)
+        attempt.headers = attempt.headers | {_TIMEOUT_HEADER: str(math.ceil(timeout * 1000))}
+        start_time = time.monotonic()
+        response = yield attempt
+        is_fast = time.monotonic() - start_time < timeout / 2
         try:
-            yield from self._send_attempts(build_fence(token.value), deadline, _CallState())
-        except NotAppliedError as error:
-            if error.code != "unknown_path":  # A node of release 0.5 has no fences.
-                raise
-        self._tokens.replace_token(token)
+            answer = self._decode_answer(attempt.node, request, response)
+        except RejectionError:
+            state.window.record_result(is_fast=is_fast)
+            raise
+        if not isinstance(answer, Failure):
+            state.window.record_result(is_fast=is_fast)
+            return answer
+        if answer.overload_delay and not is_fast:  # The node has waited until the timeout, as a silent one does.
+            answer.is_silence, answer.overload_delay = True, 0
+        if answer.is_transient:
+            state.window.record_failure(state.ticket, is_overload=answer.is_silence or answer.overload_delay > 0)
+        return answer
 
-    def _send_attempts(self, request: Request[T], deadline: float, state: _CallState) -> Steps[T]:
+    def _send_attempts(self, request: Request[T], state: _CallState) -> Steps[T]:
         may_apply = False
         failure_count = silence_count = 0
         refusals = RefusalTracker()
         code, message = "timeout", "the timeout passed before the first attempt"
         delay = 0.0
         pinned_id = self._headers.get(_CLUSTER_HEADER)
-        while not self.is_closed and time.monotonic() + delay < deadline:
+        while not self.is_closed and time.monotonic() + delay < state.attempt_deadline:
             if delay:
                 yield delay
                 delay = 0
                 continue  # The process may have been paused.
+            if not state.ticket.has_slot:
+                if (yield from state.window.acquire_slot(state.ticket)) or self.is_closed:
+                    continue
+                break
             node, token, earlier_token = self.directory.current_node, self._tokens.current, state.open_token
-            attempt = self.build_attempt(node, request, deadline)
+            attempt = self.build_attempt(node, request, state.deadline)
             if request.is_write:
                 attempt.headers = attempt.headers | {TOKEN_HEADER: token.value}
                 state.open_token = token
             try:
-                answer = self._decode_answer(node, request, (yield attempt))
+                answer = yield from self._send_attempt(attempt, request, state)
             except RejectionError as rejection:
                 state.open_token = None if request.idempotency_key else earlier_token
                 # Without a key, a rejection says nothing about the earlier copy.
@@ -437,10 +479,12 @@ class Policy:
             code, message, delay = answer.code, answer.message, answer.retry_after
             if not answer.is_transient:
                 break
-            if delay:
+            if answer.overload_delay:
+                code, delay = "timeout", 0 if self.directory.leave_overloaded_node(node) else answer.overload_delay
+            if answer.retry_after or answer.overload_delay:
                 continue
             self.directory.leave_node(node)
-            yield from self.follow_restored_cluster(deadline, is_refused=code == "wrong_cluster")
+            yield from self.follow_restored_cluster(state.deadline, is_refused=code == "wrong_cluster")
             if (current_id := self._headers.get(_CLUSTER_HEADER)) != pinned_id:  # The refusals are outdated.
                 pinned_id = current_id
                 code, refusals = "timeout", RefusalTracker()

@@ -2,10 +2,11 @@
 
 import re
 import secrets
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
 from urllib.parse import quote, urlencode
+from uuid import UUID
 
 import msgspec
 
@@ -18,6 +19,8 @@ T = TypeVar("T")
 
 _LIST_SILENCE_TIMEOUT = 4.0  # A replica may copy the snapshot of a list for 3 s.
 _KEY_PATTERN = re.compile(r"[!-~]{1,255}")
+_ID_FIELDS = ("reservation_id", "target_reservation_id")
+_URGENT_VERBS = ("confirm", "extend", "release")
 _CACHED_TYPES = (models.Layout, models.SeatMap, models.ShowAvailability)
 # linked_event_failed only accompanies the status that decides a chain.
 _NON_REJECTIONS = frozenset({Status.OK, Status.REPEATED, Status.ALREADY_APPLIED, Status.LINKED_EVENT_FAILED})
@@ -39,6 +42,9 @@ class Request(Generic[T]):
     idempotency_key: str | None = None
     min_silence_timeout: float = 0.0
     is_cached: bool = False
+    reservation_ids: Collection[UUID] = ()
+    """The reservations that the request changes."""
+    is_urgent: bool = False
 
 
 class _Fence(msgspec.Struct):
@@ -81,8 +87,12 @@ def _build_post(
     # The cluster recognizes a redelivered sale, but a late copy of an administrative event could undo a later one.
     if idempotency_key is None and any(event.is_privileged for event in events):
         idempotency_key = secrets.token_hex(16)
-    is_write = not all(event.is_read_only for event in events)
-    return Request(path, decode, msgspec.json.encode(body), is_write, idempotency_key)
+    writes = [event for event in events if not event.is_read_only]
+    request = Request(path, decode, msgspec.json.encode(body), bool(writes), idempotency_key)
+    request.reservation_ids = {id_ for event in writes for name in _ID_FIELDS if (id_ := getattr(event, name, None))}
+    verbs = {str(event.__struct_config__.tag).partition("_")[0] for event in writes}
+    request.is_urgent = "hold" not in verbs and not verbs.isdisjoint(_URGENT_VERBS)
+    return request
 
 
 def build_operation(event: Event, idempotency_key: str | None) -> Request[Result]:

@@ -19,6 +19,7 @@ interface Arguments {
   seat: string;
   reservationId: string;
   paymentId: string;
+  timeoutMs?: number;
   customerId?: string;
   start: string;
   until?: string;
@@ -73,10 +74,13 @@ function listNames(codes: object) {
 
 const calls = {
   list_names: () => ({ statuses: listNames(packlog.STATUS_CODES), operations: listNames(packlog.OPERATION_CODES) }),
-  async apply({ event }: Arguments) {
+  async apply({ event, timeoutMs }: Arguments) {
+    const options = { timeoutMs };
     if (event.saleState !== undefined) return client.setSaleState(event.show, event.saleState);
-    if (event.operationId !== undefined) return describeSeat(await client.applyEvent(convertEvent(event)));
-    return describeSeat(await client[METHOD_NAMES[event.operation as keyof typeof METHOD_NAMES]](convertEvent(event)));
+    if (event.operationId !== undefined) return describeSeat(await client.applyEvent(convertEvent(event), options));
+    return describeSeat(
+      await client[METHOD_NAMES[event.operation as keyof typeof METHOD_NAMES]](convertEvent(event), options),
+    );
   },
   confirm_payment: (payment: Arguments) => client.confirmPayment(payment),
   apply_all: ({ events }: Arguments) => client.applyChain(events.map(convertEvent)),

@@ -13,7 +13,7 @@ import org.apache.hc.core5.http.Header;
 final class AttemptException extends Exception {
   private static final long serialVersionUID = 1;
 
-  enum Kind { SILENCE, UNREACHABLE, UNAVAILABLE, LIMITED, FENCED, FINAL }
+  enum Kind { SILENCE, UNREACHABLE, UNAVAILABLE, OVERLOADED, LIMITED, FENCED, FINAL }
 
   private record ErrorBody(
       @JsonProperty(value = "error", required = true) String error,
@@ -24,7 +24,7 @@ final class AttemptException extends Exception {
   final Kind kind;
   final String code;
   final boolean mayApply;
-  /** With LIMITED, the same node takes the request after this delay. */
+  /** With LIMITED or OVERLOADED, the same node takes the request after this delay. */
   final long retryAfterMillis;
   /** The header of a node that serves another history, or "". */
   String history = "";
@@ -58,11 +58,11 @@ final class AttemptException extends Exception {
       kind = Kind.FENCED;
     }
     long delayMillis = 0;
-    if (statusCode == 429) {
+    if (statusCode == 429 || "overloaded".equals(content.error()) || "deadline_exceeded".equals(content.error())) {
       Header header = response.getFirstHeader("Retry-After");
       long seconds = header != null && header.getValue().matches("[1-9]\\d{0,8}")
           ? Long.parseLong(header.getValue()) : 1;
-      kind = Kind.LIMITED;
+      kind = statusCode == 429 ? Kind.LIMITED : Kind.OVERLOADED;
       delayMillis = seconds * ThreadLocalRandom.current().nextLong(1000, 1500);
     }
     boolean mayApply = !"not_applied".equals(content.outcome());

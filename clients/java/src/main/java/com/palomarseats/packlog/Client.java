@@ -16,8 +16,8 @@ import java.util.Set;
 import java.util.UUID;
 
 /**
- * A blocking client of the HTTP API. Share one between the threads of a process; each concurrent call takes a
- * connection. A call fails with {@link NotAppliedException} or {@link OutcomeUnknownException}.
+ * A blocking client of the HTTP API. Share one between the threads of a process. A call fails with
+ * {@link NotAppliedException} or {@link OutcomeUnknownException}.
  */
 public class Client implements AutoCloseable {
   /** A replica may copy the snapshot of a list for 3 s. */

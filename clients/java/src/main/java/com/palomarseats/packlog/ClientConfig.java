@@ -12,9 +12,12 @@ import java.util.List;
  * @param timeout limits a call with all its attempts
  * @param silenceTimeout the time without an answer after which a call tries another node
  * @param disableDiscovery confines the client to addresses
+ * @param maxCallCount the most calls in the network, each on its own connection; further ones wait within their timeout
  */
 public record ClientConfig(
-    List<String> addresses, Path credentialFile, Duration timeout, Duration silenceTimeout, boolean disableDiscovery) {
+    List<String> addresses, Path credentialFile, Duration timeout, Duration silenceTimeout, boolean disableDiscovery,
+    int maxCallCount) {
+  private static final int DEFAULT_MAX_CALL_COUNT = 128;
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration DEFAULT_SILENCE_TIMEOUT = Duration.ofMillis(500);
   /** The shortest idempotency_key_window. */
@@ -33,6 +36,16 @@ public record ClientConfig(
         || silenceTimeout.compareTo(Duration.ofMillis(Directory.MIN_SILENCE_TIMEOUT_MILLIS)) < 0) {
       throw new IllegalArgumentException("silenceTimeout is " + silenceTimeout + ", expected 100 ms to 12 s");
     }
+    if (maxCallCount < 1) {
+      throw new IllegalArgumentException("maxCallCount is " + maxCallCount + ", expected at least 1");
+    }
+  }
+
+  /** Selects a maxCallCount of 128. */
+  public ClientConfig(
+      List<String> addresses, Path credentialFile, Duration timeout, Duration silenceTimeout,
+      boolean disableDiscovery) {
+    this(addresses, credentialFile, timeout, silenceTimeout, disableDiscovery, DEFAULT_MAX_CALL_COUNT);
   }
 
   /** Selects no TLS, a timeout of 30 seconds, a silence timeout of 500 ms, and discovery. */
@@ -41,18 +54,22 @@ public record ClientConfig(
   }
 
   public ClientConfig withCredentialFile(Path value) {
-    return new ClientConfig(addresses, value, timeout, silenceTimeout, disableDiscovery);
+    return new ClientConfig(addresses, value, timeout, silenceTimeout, disableDiscovery, maxCallCount);
   }
 
   public ClientConfig withTimeout(Duration value) {
-    return new ClientConfig(addresses, credentialFile, value, silenceTimeout, disableDiscovery);
+    return new ClientConfig(addresses, credentialFile, value, silenceTimeout, disableDiscovery, maxCallCount);
   }
 
   public ClientConfig withSilenceTimeout(Duration value) {
-    return new ClientConfig(addresses, credentialFile, timeout, value, disableDiscovery);
+    return new ClientConfig(addresses, credentialFile, timeout, value, disableDiscovery, maxCallCount);
   }
 
   public ClientConfig withDisableDiscovery(boolean value) {
-    return new ClientConfig(addresses, credentialFile, timeout, silenceTimeout, value);
+    return new ClientConfig(addresses, credentialFile, timeout, silenceTimeout, value, maxCallCount);
+  }
+
+  public ClientConfig withMaxCallCount(int value) {
+    return new ClientConfig(addresses, credentialFile, timeout, silenceTimeout, disableDiscovery, value);
   }
 }

@@ -14,6 +14,7 @@ final class Directory {
   /** A node answers with 504 after 10 s. */
   static final int MAX_SILENCE_TIMEOUT_MILLIS = 12_000;
   private static final long RAISED_TIMEOUT_DURATION_MILLIS = 10_000;
+  private static final long OVERLOAD_MOVE_INTERVAL_MILLIS = 1000;
   private static final long FAILURE_RETENTION_MILLIS = 60_000;
   private static final int MAX_LEARNED_FAILURE_COUNT = 2;
 
@@ -24,6 +25,7 @@ final class Directory {
   private volatile Map<String, Node> nodes = configuredNodes;
   private volatile Node currentNode;
   private int learnedFailureCount;
+  private long overloadMoveMillis;
   private volatile RaisedTimeout raisedTimeout = new RaisedTimeout(0, 0);
 
   Directory(List<String> addresses, int silenceTimeoutMillis) {
@@ -77,6 +79,15 @@ final class Directory {
           .thenComparing(node -> Objects.equals(node.zone, failedNode.zone))
           .thenComparingDouble(node -> node.priority));
     }
+  }
+
+  /** Returns whether another node is current. It moves rarely, because each move costs handshakes. */
+  synchronized boolean leaveOverloadedNode(Node node) {
+    if (currentNode == node && Clock.getMillis() >= overloadMoveMillis) {
+      overloadMoveMillis = Clock.getMillis() + OVERLOAD_MOVE_INTERVAL_MILLIS;
+      leaveNode(node);
+    }
+    return currentNode != node;
   }
 
   int getSilenceTimeoutMillis() {

@@ -45,8 +45,8 @@ final class HistoryTracker {
 
   /** Without hasService, it also moves to a history that is no fork of the current one, as after a restore. */
   synchronized boolean adoptHistory(String value, boolean hasService) {
-    if (!VALUE_PATTERN.matcher(value).matches()) { // A node of release 0.4 cannot show that it has followed a fork.
-      return current.isEmpty() || getForkNumber(current) == 0;
+    if (!VALUE_PATTERN.matcher(value).matches()) {
+      return false;
     }
     if (!current.isEmpty() && !value.equals(current)) {
       if (isSuccessor(current, value) || abandoned.contains(value) || hasService && !isSuccessor(value, current)) {

@@ -9,17 +9,24 @@ import com.palomarseats.packlog.Models.Status;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.regex.Pattern;
 
-/** The HTTP request of a call, with the decoder of its response. body and idempotencyKey may be null. */
+/**
+ * The HTTP request of a call, with the decoder of its response. body and idempotencyKey may be null. reservationIds has
+ * the reservations that it changes.
+ */
 record Request<T>(
     String path, Decoder<T> decoder, byte[] body, boolean isWrite, String idempotencyKey, int minSilenceMillis,
-    boolean isCached) {
+    boolean isCached, Set<Object> reservationIds, boolean isUrgent) {
+  private static final List<String> ID_FIELDS = List.of("reservation_id", "target_reservation_id");
+  private static final Set<String> URGENT_VERBS = Set.of("confirm", "extend", "release");
   private static final Set<Class<?>> CACHED_TYPES =
       Set.of(Models.Layout.class, Models.SeatMap.class, Models.ShowAvailability.class);
   private static final Pattern KEY_PATTERN = Pattern.compile("[!-~]{1,255}");
@@ -48,12 +55,14 @@ record Request<T>(
 
   static <T> Request<T> buildRead(Class<T> type, String path, int minSilenceMillis) {
     Decoder<T> decoder = body -> Json.decodeValue(body, type);
-    return new Request<>(path, decoder, null, false, null, minSilenceMillis, CACHED_TYPES.contains(type));
+    boolean isCached = CACHED_TYPES.contains(type);
+    return new Request<>(path, decoder, null, false, null, minSilenceMillis, isCached, Set.of(), false);
   }
 
   static Request<?> buildFence(FencingToken token) {
-    Decoder<Fence> decoder = body -> Json.decodeValue(body, Fence.class);
-    return new Request<>("/v1/fences", decoder, Json.encodeValue(Map.of("token", token.value)), false, null, 0, false);
+    Decoder<Fence> decoder = response -> Json.decodeValue(response, Fence.class);
+    byte[] body = Json.encodeValue(Map.of("token", token.value));
+    return new Request<>("/v1/fences", decoder, body, false, null, 0, false, Set.of(), false);
   }
 
   /** Encodes periods too, because ".." is a valid label. */
@@ -82,7 +91,17 @@ record Request<T>(
     boolean needsKey = key == null && events.stream().anyMatch(event -> event.kind == Event.Kind.ADMINISTRATION);
     boolean isWrite = events.stream().anyMatch(event -> event.kind != Event.Kind.LOOKUP);
     String sentKey = needsKey ? Ids.createId().toString() : key;
-    return new Request<>(path, decoder, Json.encodeValue(body), isWrite, sentKey, 0, false);
+    Set<Object> reservationIds = new HashSet<>();
+    Set<String> verbs = new HashSet<>();
+    for (Event event : events) {
+      if (event.kind != Event.Kind.LOOKUP) {
+        ID_FIELDS.forEach(name -> reservationIds.add(event.getFields().get(name)));
+        verbs.add(event.operation.split("_")[0]);
+      }
+    }
+    reservationIds.remove(null);
+    boolean isUrgent = !verbs.contains("hold") && !Collections.disjoint(verbs, URGENT_VERBS);
+    return new Request<>(path, decoder, Json.encodeValue(body), isWrite, sentKey, 0, false, reservationIds, isUrgent);
   }
 
   private static List<Result> decodeResults(byte[] body) throws IOException {

@@ -25,6 +25,8 @@ final class Transport {
   private static final long IDLE_REFRESH_INTERVAL_MILLIS = 10_000;
   private static final String GATEWAYS_HEADER = "Packlog-Gateways";
   private static final Request<GatewayList> GATEWAYS_REQUEST = Request.buildRead(GatewayList.class, "/v1/gateways", 0);
+  private static final String TIMEOUT_HEADER = "Packlog-Timeout-Ms";
+  private static final int MAX_RESPONSE_MARGIN_MILLIS = 50;
   private static final int MAX_ROUND_SIZE = 3;
   private static final long MIN_BACKOFF_MILLIS = 50;
   private static final long MAX_BACKOFF_MILLIS = 1000;
@@ -34,6 +36,7 @@ final class Transport {
   final HistoryTracker histories = new HistoryTracker();
   /** When the next read of the gateways is due. */
   final AtomicLong discoveryMillis;
+  private final CallWindow window;
   private final AtomicReference<FencingToken> currentToken = new AtomicReference<>(new FencingToken());
   private final AtomicLong refreshMillis;
   private volatile long activityMillis = Clock.getMillis();
@@ -49,6 +52,7 @@ final class Transport {
 
   Transport(ClientConfig config) {
     directory = new Directory(config.addresses(), (int) config.silenceTimeout().toMillis());
+    window = new CallWindow(config.maxCallCount());
     credential = config.credentialFile() == null ? null : new Credential(config.credentialFile());
     discoveryMillis = new AtomicLong(config.disableDiscovery() ? Long.MAX_VALUE : 0);
     refreshMillis =
@@ -75,7 +79,7 @@ final class Transport {
     }
     if (Clock.getMillis() - transport.activityMillis >= IDLE_REFRESH_INTERVAL_MILLIS) {
       transport.activityMillis = Clock.getMillis();
-      if (!transport.gatewayDigest.isEmpty()) { // Otherwise it has not reached a node of release 0.6.
+      if (!transport.gatewayDigest.isEmpty()) { // Otherwise it has not reached a node.
         transport.readGatewaysFromAnyNode();
       }
     }
@@ -113,44 +117,78 @@ final class Transport {
   <T> T runCall(Request<T> request, Duration timeout) {
     checkOpen();
     activityMillis = Clock.getMillis();
-    long deadlineMillis = Clock.getMillis() + timeout.toMillis();
-    discoverGateways(deadlineMillis);
-    followRestoredCluster(deadlineMillis);
-    refreshGateways(deadlineMillis, false);
-    FencingToken token = currentToken.get();
-    if (token.needsFence && !request.isCached()) {
-      fenceToken(token, deadlineMillis);
-    }
-    return sendAttempts(request, deadlineMillis);
-  }
-
-  private void fenceToken(FencingToken token, long deadlineMillis) {
+    CallWindow.Ticket ticket = window.addTicket(request, timeout.toMillis());
     try {
-      sendAttempts(Request.buildFence(token), deadlineMillis);
-    } catch (NotAppliedException error) {
-      if (!"unknown_path".equals(error.getCode())) { // A node of release 0.5 has no fences.
-        throw error;
+      discoverGateways(ticket.deadlineMillis);
+      followRestoredCluster(ticket.deadlineMillis);
+      refreshGateways(ticket.deadlineMillis, false);
+      boolean hasSlot = window.acquireSlot(ticket);
+      checkOpen();
+      if (!hasSlot) {
+        throw new NotAppliedException(
+            getWaitFailureCode(), "earlier calls filled maxCallCount or had the same reservation");
       }
+      FencingToken token = currentToken.get();
+      if (token.needsFence && !request.isCached()) {
+        sendAttempts(Request.buildFence(token), ticket);
+        currentToken.compareAndSet(token, new FencingToken());
+      }
+      return sendAttempts(request, ticket);
+    } finally {
+      window.removeTicket(ticket);
     }
-    currentToken.compareAndSet(token, new FencingToken());
   }
 
-  private <T> T sendAttempts(Request<T> request, long deadlineMillis) {
-    if (Clock.getMillis() >= deadlineMillis) {
+  private static String getWaitFailureCode() {
+    return Thread.currentThread().isInterrupted() ? "interrupted" : "timeout";
+  }
+
+  /** Is sendAttempt within the window. It frees the slot of ticket after a failure. */
+  private <T> T sendCountedAttempt(
+      Node node, Request<T> request, FencingToken token, int silenceMillis, CallWindow.Ticket ticket)
+      throws AttemptException {
+    long slowMillis = Clock.getMillis() + computeAnnouncedMillis(silenceMillis) / 2;
+    try {
+      T result = sendAttempt(node, request, token, silenceMillis);
+      window.recordResult(Clock.getMillis() < slowMillis);
+      return result;
+    } catch (RejectionException rejection) {
+      window.recordResult(Clock.getMillis() < slowMillis);
+      throw rejection;
+    } catch (AttemptException failure) {
+      boolean isOverloaded = failure.kind == AttemptException.Kind.OVERLOADED;
+      if (failure.kind != AttemptException.Kind.FENCED) {
+        window.recordFailure(ticket, isOverloaded || failure.kind == AttemptException.Kind.SILENCE);
+      }
+      if (isOverloaded && Clock.getMillis() >= slowMillis) { // The node has waited as long as a silent one.
+        throw new AttemptException(
+            AttemptException.Kind.SILENCE, failure.code, failure.getMessage(), failure.mayApply, 0);
+      }
+      throw failure;
+    }
+  }
+
+  /** Lets the node refuse an attempt before the socket's timeout, which would cost the connection. */
+  private static int computeAnnouncedMillis(int silenceMillis) {
+    return silenceMillis - Math.min(silenceMillis / 10, MAX_RESPONSE_MARGIN_MILLIS);
+  }
+
+  private <T> T sendAttempts(Request<T> request, CallWindow.Ticket ticket) {
+    if (Clock.getMillis() >= ticket.attemptDeadlineMillis) {
       throw new NotAppliedException("timeout", "the timeout passed before the first attempt");
     }
-    var failures = new CallFailures(request.isWrite(), deadlineMillis);
+    var failures = new CallFailures(request.isWrite(), ticket);
     // The token of the last attempt that may apply later. Any earlier token has been fenced.
     FencingToken openToken = null;
     try {
       while (true) {
         Node node = directory.getCurrentNode();
-        int silenceMillis = computeSilenceMillis(request, deadlineMillis);
+        int silenceMillis = computeSilenceMillis(request, ticket.deadlineMillis);
         FencingToken token = request.isWrite() ? currentToken.get() : null;
         FencingToken earlierToken = openToken;
         openToken = token;
         try {
-          T result = sendAttempt(node, request, token, silenceMillis);
+          T result = sendCountedAttempt(node, request, token, silenceMillis, ticket);
           openToken = request.idempotencyKey() == null ? earlierToken : null;
           return result;
         } catch (RejectionException rejection) {
@@ -178,7 +216,7 @@ final class Transport {
   /** The failed attempts of one call. */
   private final class CallFailures {
     private final boolean isWrite;
-    private final long deadlineMillis;
+    private final CallWindow.Ticket ticket;
     /** The pinned cluster that refusals refers to. */
     private String pinnedId = clusterId;
     private RefusalTracker refusals = new RefusalTracker();
@@ -186,9 +224,9 @@ final class Transport {
     private int silenceCount;
     private int failureCount;
 
-    CallFailures(boolean isWrite, long deadlineMillis) {
+    CallFailures(boolean isWrite, CallWindow.Ticket ticket) {
       this.isWrite = isWrite;
-      this.deadlineMillis = deadlineMillis;
+      this.ticket = ticket;
     }
 
     /** Without a key, a rejection says nothing about an earlier copy. */
@@ -206,12 +244,13 @@ final class Transport {
       long delayMillis = switch (failure.kind) {
         case FINAL -> throw createException(failure.code, failure);
         case LIMITED, FENCED -> failure.retryAfterMillis;
+        case OVERLOADED -> directory.leaveOverloadedNode(node) ? 0 : failure.retryAfterMillis;
         default -> leaveNode(node, failure, silenceMillis);
       };
       refusals.recordFailure(node, failure);
       followRestore(refusals);
       if (nodeWithOtherCluster != null || "wrong_cluster".equals(failure.code)) {
-        awaitLineageCheck(deadlineMillis);
+        awaitLineageCheck(ticket.deadlineMillis);
       }
       String currentId = clusterId;
       if (!Objects.equals(currentId, pinnedId)) {
@@ -222,11 +261,14 @@ final class Transport {
       if ((refusals.refusal != null || !hasReachedCluster) && refusals.haveAllFailed(directory.listNodes())) {
         throw createException(cause.code, cause);
       }
-      boolean hasTime = Clock.getMillis() + delayMillis < deadlineMillis;
+      boolean hasTime = Clock.getMillis() + delayMillis < ticket.attemptDeadlineMillis;
       if (hasTime && !sleepUnlessInterrupted(delayMillis)) {
         throw createException("interrupted", failure);
       }
-      if (!hasTime || Clock.getMillis() >= deadlineMillis) { // The process may have been paused in its sleep.
+      if (hasTime && !window.acquireSlot(ticket)) {
+        throw createException(getWaitFailureCode(), failure);
+      }
+      if (!hasTime || Clock.getMillis() >= ticket.attemptDeadlineMillis) { // The process may have been paused.
         throw createException(cause == refusals.refusal ? cause.code : cause.getTimeoutCode(), cause);
       }
       if (isClosed) {
@@ -457,6 +499,7 @@ final class Transport {
   private <T> T sendAttempt(Node node, Request<T> request, FencingToken token, int silenceMillis)
       throws AttemptException {
     ClassicHttpRequest message = buildHttpRequest(node, request);
+    message.addHeader(TIMEOUT_HEADER, computeAnnouncedMillis(silenceMillis));
     if (token != null) {
       message.addHeader(FencingToken.HEADER, token.value);
     }
