@@ -65,7 +65,7 @@ func (l *recoveryLoad) measureCapacity(duration time.Duration) float64 {
 	var workers sync.WaitGroup
 	var count atomic.Int64
 	startTime := time.Now()
-	for range 64 {
+	for range 256 {
 		workers.Go(func() {
 			for time.Since(startTime) < duration && l.holdTicket(waitTimeout) {
 				count.Add(1)
@@ -108,7 +108,7 @@ func (l *recoveryLoad) runFault(
 			}
 		})
 		if !isStall && isInFault(offset) {
-			offset += time.Duration(float64(time.Second) / (2.5 * rate))
+			offset += time.Duration(float64(time.Second) / (rate * 2 / 0.6))
 		} else {
 			offset += time.Duration(float64(time.Second) / rate)
 		}
@@ -130,7 +130,7 @@ func (l *recoveryLoad) checkNotAppliedOrders() {
 }
 
 // BenchmarkRecovery offers 60% of what one client process and the cluster serve, in an open loop with TLS. It then
-// pauses the replicas, or offers 150%. A recovery time of 4 s means that the calls have not recovered.
+// pauses the replicas, or offers 200%. A recovery time of 4 s means that the calls have not recovered.
 // The gateway runs for a tenth of the time, so that it saturates before the client's process does.
 func BenchmarkRecovery(b *testing.B) {
 	for _, current := range implementations[1:] {
