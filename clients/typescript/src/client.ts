@@ -111,7 +111,7 @@ export class Client extends Operations {
       const cancelDeadline = this.#startDeadline(timeoutMs, options.signal, (reason) =>
         session.failRequest(request, reason),
       );
-      const request = new Request(bytes, (outcome) => {
+      const request = new Request(bytes, timeoutMs, (outcome) => {
         cancelDeadline();
         if (outcome instanceof PacklogError) reject(outcome);
         else resolve(outcome);

@@ -6,6 +6,7 @@ export type ErrorCode =
   | 'timeout'
   | 'aborted'
   | 'queue_full'
+  | 'overloaded'
   | 'invalid_request'
   | 'invalid_reply'
   | 'session_expired'

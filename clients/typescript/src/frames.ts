@@ -31,6 +31,9 @@ export const HELLO_FLAGS = {
 /** The flags of a ping. */
 export const PING_FLAGS = { refreshSession: 1, standby: 2 } as const;
 
+/** How a gateway treats a request in an overload. It sheds normal and low ones before their timeout. */
+export const PRIORITIES = { bulk: 0, normal: 1, low: 2, urgent: 3 } as const;
+
 /** The largest token of a hello, in bytes. */
 export const MAX_TOKEN_SIZE = 512;
 
@@ -42,6 +45,7 @@ const TOPOLOGY_HEADER_SIZE = 12;
 const LINEAGE_HEADER_SIZE = 24;
 const ROOT_SIZE = 4;
 const MAX_ROOT_COUNT = 256;
+const MAX_HEADER_DURATION_MS = 0xffff;
 const MAX_FRAME_SIZE = 8216;
 const MAX_ERROR_TEXT_SIZE = 1024;
 
@@ -61,6 +65,10 @@ export interface Transmission {
   sequence: number;
   lowestUnanswered: number;
   events: Buffer;
+  /** The remaining time of the call. One above 65,535 is sent as none. */
+  timeoutMs?: number;
+  /** A value of PRIORITIES. */
+  priority?: number;
 }
 
 /** A gateway as the cluster file describes it. zone is empty unless the file names one. */
@@ -72,8 +80,15 @@ export interface Gateway {
 /** A frame that a gateway sends. The gateways frame of an older gateway is a topology without a sender. */
 export type GatewayFrame =
   | { type: 'welcome'; clusterId: string; session: bigint; keepAliveIntervalMs: number }
-  | { type: 'reply'; status: number; sequence: number; checksum: bigint; results: Buffer }
-  | { type: 'refusal'; isForbidden: boolean; sequence: number; retryAfterMs: number; text: string }
+  | { type: 'reply'; status: number; sequence: number; checksum: bigint; results: Buffer; queueDelayMs: number }
+  | {
+      type: 'refusal';
+      isForbidden: boolean;
+      isOverloaded: boolean;
+      sequence: number;
+      retryAfterMs: number;
+      text: string;
+    }
   | { type: 'error'; code: number; text: string }
   | { type: 'pong'; outageMs: number; recentLatencyMs?: number }
   | { type: 'topology'; connectionCount: number; sender: Gateway | undefined; gateways: Gateway[] }
@@ -106,8 +121,15 @@ export function encodeHello(hello: Hello): Buffer {
 }
 
 /** Encodes a request frame. */
-export function encodeRequest({ sequence, lowestUnanswered, events }: Transmission): Buffer {
-  const frame = createFrame(FRAME_TYPES.request, 24 + events.length);
+export function encodeRequest({
+  sequence,
+  lowestUnanswered,
+  events,
+  timeoutMs = Infinity,
+  priority,
+}: Transmission): Buffer {
+  const frame = createFrame(FRAME_TYPES.request, 24 + events.length, priority);
+  if (timeoutMs <= MAX_HEADER_DURATION_MS) frame.writeUInt16LE(Math.max(Math.ceil(timeoutMs), 1), 6);
   frame.writeBigUInt64LE(BigInt(sequence), 8);
   frame.writeBigUInt64LE(BigInt(lowestUnanswered), 16);
   frame.set(events, 24);
@@ -179,6 +201,7 @@ function decodeFrame(frame: Buffer): GatewayFrame {
         sequence: Number(frame.readBigUInt64LE(8)),
         checksum: frame.readBigUInt64LE(16),
         results: frame.subarray(REPLY_HEADER_SIZE),
+        queueDelayMs: frame.readUInt16LE(6),
       };
     case FRAME_TYPES.history:
       return {
@@ -191,6 +214,7 @@ function decodeFrame(frame: Buffer): GatewayFrame {
       return {
         type: 'refusal',
         isForbidden: (frame.readUInt8(5) & 1) !== 0,
+        isOverloaded: (frame.readUInt8(5) & 2) !== 0,
         sequence: Number(frame.readBigUInt64LE(8)),
         retryAfterMs: frame.readUInt32LE(16),
         text: frame.toString('utf8', REFUSAL_HEADER_SIZE),

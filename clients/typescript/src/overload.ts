@@ -1,16 +1,21 @@
 import { OPERATION_CODES } from './codes.js';
 import { EVENT_SIZE } from './events.js';
+import { PRIORITIES } from './frames.js';
 import type { WindowEntry } from './window.js';
 
 /** How long an urgent request waits in the queue of a client that is being served. */
 export const MAX_URGENT_WAIT_MS = 1000;
 /** A longer time without a transmission is an outage, and counts only this much toward that wait. */
 const MAX_COUNTED_GAP_MS = 250;
+/** Later calls rely on the order of a call, so one with this timeout waits instead of being shed. */
+const MIN_BULK_TIMEOUT_MS = 10_000;
 const URGENT_OPERATIONS = new Set<number>([
   OPERATION_CODES.confirm,
   OPERATION_CODES.extend,
+  OPERATION_CODES.release,
   OPERATION_CODES.confirm_reservation,
   OPERATION_CODES.extend_reservation,
+  OPERATION_CODES.release_reservation,
 ]);
 
 const HOLD_OPERATIONS = new Set<number>([
@@ -31,7 +36,7 @@ function isRead(operation: number): boolean {
   return operation >= OPERATION_CODES.lookup && operation < OPERATION_CODES.create_show;
 }
 
-/** Whether a request loses seats if it is delayed: it confirms or extends holds, and begins none. */
+/** Whether a request confirms, extends or releases holds, and begins none. */
 export function isUrgent(events: Buffer): boolean {
   let hasUrgentEvent = false;
   for (let offset = 0; offset < events.length; offset += EVENT_SIZE) {
@@ -42,7 +47,14 @@ export function isUrgent(events: Buffer): boolean {
   return hasUrgentEvent;
 }
 
-function isSheddable(events: Buffer): boolean {
+/** Returns a value of PRIORITIES. */
+export function getPriority(events: Buffer, timeoutMs: number): number {
+  if (isUrgent(events)) return PRIORITIES.urgent;
+  if (timeoutMs >= MIN_BULK_TIMEOUT_MS) return PRIORITIES.bulk;
+  return listOperations(events).every(isRead) ? PRIORITIES.low : PRIORITIES.normal;
+}
+
+function isHoldOrRead(events: Buffer): boolean {
   const operations = listOperations(events);
   return operations.some(isHold) || operations.every(isRead);
 }
@@ -56,6 +68,10 @@ export class LoadShedder<Entry extends WindowEntry> {
   readonly #urgentEntries = new Map<Entry, number>();
   #serviceTime = 0;
   #lastTransmissionTime = 0;
+
+  get hasUrgentEntry(): boolean {
+    return this.#urgentEntries.size > 0;
+  }
 
   /** Records that entry was queued. */
   addEntry(entry: Entry): void {
@@ -84,7 +100,7 @@ export class LoadShedder<Entry extends WindowEntry> {
     const entries: Entry[] = [];
     for (const entry of queue) {
       if (lastOverdue === undefined || entry === lastOverdue) break;
-      if (isSheddable(entry.events)) entries.push(entry);
+      if (isHoldOrRead(entry.events)) entries.push(entry);
     }
     return entries;
   }

@@ -7,6 +7,7 @@ import { getErrorMessage, NotAppliedError, OutcomeUnknownError, PacklogError } f
 import { decodeResults, EVENT_SIZE, RESULT_SIZE } from './events.js';
 import { encodeClose, encodeHello, encodeRequest, type FrameOfType, HELLO_FLAGS } from './frames.js';
 import { HistoryTracker } from './history.js';
+import { getPriority } from './overload.js';
 import type { Connection, Link } from './policy/connection.js';
 import { GatewayDirectory, type GatewayEntry } from './policy/directory.js';
 import { ConnectionPolicy, GatewayError, GatewayTimeoutError, type PolicyOwner } from './policy/failover.js';
@@ -31,15 +32,18 @@ const HEALTH_MESSAGES = {
 
 const getReplyStatusName = createNameLookup(REPLY_STATUS_CODES);
 
+function addJitter(delayMs: number): number {
+  return delayMs * (1 + Math.random() / 2);
+}
+
 /** A pending request, with the function that receives its outcome exactly once. */
 export class Request extends WindowEntry {
-  readonly submissionTime = performance.now();
-
   constructor(
     events: Buffer,
+    timeoutMs: number,
     readonly settle: (outcome: Result[] | PacklogError) => void,
   ) {
-    super(events);
+    super(events, performance.now(), timeoutMs, getPriority(events, timeoutMs));
   }
 }
 
@@ -107,7 +111,7 @@ export class Session implements PolicyOwner {
   }
 
   get isWaiting(): boolean {
-    return this.pendingCount > 0 || this.isCloseSent;
+    return this.pendingCount + this.#window.load > 0 || this.isCloseSent;
   }
 
   get lowestStartTime(): number | undefined {
@@ -138,10 +142,9 @@ export class Session implements PolicyOwner {
 
   /** Queues a request. The requests of one event loop iteration share one write. */
   addRequest(request: Request): void {
-    if (this.pendingCount === 0) {
+    if (!this.isWaiting) {
       this.#progressTime = this.#getTime();
-      // The silence of a gateway that has not answered an abandoned request continues.
-      if (this.lowestStartTime === undefined) this.#policy.startWaiting(this.#progressTime);
+      this.#policy.startWaiting(this.#progressTime);
     }
     this.#window.addEntry(request);
     this.#scheduleFlush();
@@ -160,11 +163,12 @@ export class Session implements PolicyOwner {
 
   /** Abandons a pending request, and settles it with its outcome and reason. */
   failRequest(request: Request, { code, message, cause }: PacklogError): void {
+    const isTimeout = code === 'timeout' || (cause instanceof Error && cause.name === 'TimeoutError');
     if (code === 'timeout' && this.#limitRefusal && request.submissionTime < this.#limitRefusal.pauseEndTime) {
       [code, message] = ['limit_exceeded', `${this.#limitRefusal.text}: ${message}`];
     }
     this.counts.failedCount++;
-    this.#window.recordAbandonment(request);
+    this.#window.recordAbandonment(request, isTimeout);
     this.#settleRequest(
       request,
       request.mayBeApplied
@@ -278,12 +282,13 @@ export class Session implements PolicyOwner {
     }
   }
 
-  handleReply({ status, sequence, checksum, results }: FrameOfType<'reply'>): void {
+  handleReply({ status, sequence, checksum, results, queueDelayMs }: FrameOfType<'reply'>): void {
     // While the gateway answers earlier copies, a resend or a refresh would only lengthen its queue.
     const now = this.#getTime();
     this.#progressTime = this.#policy.refreshTime = now;
     const startTime = this.#window.takeAbandonedStartTime(sequence);
     if (startTime !== undefined && results.length > 0) this.#policy.hedging.observeLatency(now, now - startTime);
+    this.#window.congestion.releaseAbandonedSlots(now, sequence);
     const request = this.#window.recordReply(sequence);
     if (request === undefined) return;
     switch (status) {
@@ -291,6 +296,7 @@ export class Session implements PolicyOwner {
       case REPLY_STATUS_CODES.duplicate:
         this.#refusalPauseMs = MIN_REFUSAL_PAUSE_MS;
         this.#window.recordResults(request);
+        this.#window.congestion.observeQueueDelay(now, queueDelayMs, this.#window.load);
         this.#policy.hedging.observeLatency(now, now - (request.startTime ?? request.submissionTime));
         this.#deliverResults(request, checksum, results);
         break;
@@ -308,13 +314,23 @@ export class Session implements PolicyOwner {
     }
   }
 
-  handleRequestRefusal({ sequence, isForbidden, retryAfterMs, text }: FrameOfType<'refusal'>): void {
-    this.#progressTime = this.#getTime();
+  handleRequestRefusal({ sequence, isForbidden, isOverloaded, retryAfterMs, text }: FrameOfType<'refusal'>): void {
+    const now = (this.#progressTime = this.#getTime());
+    const { congestion, load } = this.#window;
+    const isShed = isOverloaded && retryAfterMs > 0;
+    if (isShed) congestion.observeShedding(now, now + addJitter(retryAfterMs), load);
+    congestion.releaseAbandonedSlot(sequence);
     this.#window.takeAbandonedStartTime(sequence);
     const request = this.#window.recordRefusal(sequence);
     if (request === undefined) return;
-    if (isForbidden) {
-      this.failRequest(request, new PacklogError('forbidden', text));
+    if (isForbidden || (isShed && request.isSheddable && !request.mayBeApplied)) {
+      this.failRequest(request, new PacklogError(isForbidden ? 'forbidden' : 'overloaded', text));
+      return;
+    }
+    if (isOverloaded) {
+      // The pause lets the refusals of the rest of the pipeline arrive.
+      if (this.#window.resendDroppedEntry(request) && this.#pauseTimer === undefined)
+        this.#pauseSending(REWIND_PAUSE_MS);
       return;
     }
     this.#window.resendRefusedEntry(request);
@@ -409,14 +425,18 @@ export class Session implements PolicyOwner {
   }
 
   #getResendDeadline(): number {
-    const isRunning = this.#link !== undefined && this.pendingCount > 0;
+    const isRunning = this.#link !== undefined && this.pendingCount + this.#window.load > 0;
     return isRunning ? this.#progressTime + this.#window.resendTimeoutMs : Infinity;
   }
 
   /** The timer only moves earlier, so a busy client rarely touches it. */
-  #armTimer(): void {
-    const now = this.#getTime();
-    const deadline = Math.min(this.#policy.getNextDeadline(), this.#getResendDeadline(), now + MAX_TIMEOUT_MS - 1);
+  #armTimer(now: number): void {
+    const deadline = Math.min(
+      this.#policy.getNextDeadline(),
+      this.#getResendDeadline(),
+      this.#window.getQueueDeadline(now),
+      now + MAX_TIMEOUT_MS - 1,
+    );
     if (this.#isStopped || deadline >= this.#timerDeadline) return;
     clearTimeout(this.#timer);
     this.#timerDeadline = deadline;
@@ -434,12 +454,12 @@ export class Session implements PolicyOwner {
   /** Returns the duration of the pause, which includes jitter. */
   #pauseSending(delayMs: number): number {
     clearTimeout(this.#pauseTimer);
-    const jitterMs = (Math.random() * delayMs) / 2;
+    const pauseMs = addJitter(delayMs);
     this.#pauseTimer = setTimeout(() => {
       this.#pauseTimer = undefined;
       this.#flushRequests();
-    }, delayMs + jitterMs);
-    return delayMs + jitterMs;
+    }, pauseMs);
+    return pauseMs;
   }
 
   #scheduleFlush(): void {
@@ -454,6 +474,15 @@ export class Session implements PolicyOwner {
   #flushRequests(): void {
     if (this.#isStopped) return;
     const link = this.#link;
+    const now = this.#getTime();
+    let overloadError: PacklogError | undefined;
+    for (const request of this.#window.selectOverdueEntries(now)) {
+      overloadError ??= new PacklogError(
+        'overloaded',
+        'the cluster is overloaded, so the client has not sent the request',
+      );
+      this.failRequest(request, overloadError);
+    }
     if (this.pendingCount === 0 && this.stopReason !== undefined) {
       // A closing client does not reconnect only to delete its session, which expires by itself.
       if (link === undefined) this.stop(this.stopReason);
@@ -461,11 +490,14 @@ export class Session implements PolicyOwner {
       this.isCloseSent = true;
     } else if (this.#pauseTimer === undefined && link?.isWritable === true) {
       for (const request of this.#window.selectEntriesToShed()) {
-        this.failRequest(request, new PacklogError('queue_full', 'a confirm or an extend is overdue behind it'));
+        this.failRequest(
+          request,
+          new PacklogError('queue_full', 'a confirm, an extend or a release is overdue behind it'),
+        );
       }
-      const frames = this.#window.takeTransmissions(this.#getTime()).map(encodeRequest);
+      const frames = this.#window.takeTransmissions(now).map(encodeRequest);
       if (frames.length > 0) link.writeBytes(Buffer.concat(frames));
     }
-    this.#armTimer();
+    this.#armTimer(now);
   }
 }

@@ -1,11 +1,12 @@
-import type { Transmission } from './frames.js';
+import { Congestion, WINDOW_SIZE } from './congestion.js';
+import { PRIORITIES, type Transmission } from './frames.js';
 import { LoadShedder } from './overload.js';
-
-/** The most requests that a session has in flight. */
-export const WINDOW_SIZE = 64;
 
 const MIN_RESEND_TIMEOUT_MS = 5000;
 const MAX_RESEND_TIMEOUT_MS = 40_000;
+// A search for overdue calls takes linear time, so the interval grows with the queue.
+const MIN_SCAN_INTERVAL_MS = 10;
+const SCAN_INTERVAL_PER_CALL_MS = 0.001;
 
 /** A request that has not been answered or abandoned. */
 export class WindowEntry {
@@ -22,7 +23,21 @@ export class WindowEntry {
   /** Runs before the first transmission, and may change events and barrier. */
   onDequeue: (() => void) | undefined;
 
-  constructor(public events: Buffer) {}
+  constructor(
+    public events: Buffer,
+    readonly submissionTime = 0,
+    readonly timeoutMs = Infinity,
+    readonly priority: number = PRIORITIES.bulk,
+  ) {}
+
+  get deadline(): number {
+    return this.submissionTime + this.timeoutMs;
+  }
+
+  /** Whether an overload fails the request before its timeout. */
+  get isSheddable(): boolean {
+    return this.priority === PRIORITIES.normal || this.priority === PRIORITIES.low;
+  }
 
   /** False only if every transmitted copy was refused. */
   get mayBeApplied(): boolean {
@@ -34,6 +49,8 @@ export class WindowEntry {
 export class RequestWindow<Entry extends WindowEntry> {
   /** The barrier of the last transmitted request. Until it is cleared, only requests of that call leave the queue. */
   activeBarrier: symbol | undefined;
+  readonly congestion = new Congestion();
+  #nextScanTime = 0;
   #queued = new Set<Entry>();
   readonly #inFlight = new Map<number, Entry>();
   readonly #shedder = new LoadShedder<Entry>();
@@ -68,6 +85,11 @@ export class RequestWindow<Entry extends WindowEntry> {
     return this.#queued.size + this.#inFlight.size;
   }
 
+  /** The number of requests that are in flight, or abandoned and still in the network. */
+  get load(): number {
+    return this.#inFlight.size + this.congestion.abandonedSequences.length;
+  }
+
   /** The startTime of the oldest pending or abandoned request without a reply. */
   get lowestStartTime(): number | undefined {
     const startTime = this.#inFlight.get(this.#lowestUnanswered)?.startTime;
@@ -91,9 +113,29 @@ export class RequestWindow<Entry extends WindowEntry> {
     return this.#shedder.selectEntriesToShed(this.#queued);
   }
 
+  /** Returns the queued requests that have waited for a quarter of their timeout in an overload, or a read for an eighth. */
+  selectOverdueEntries(now: number): Entry[] {
+    if (now < this.#nextScanTime || now >= this.congestion.overloadEndTime) return [];
+    this.#nextScanTime = now + MIN_SCAN_INTERVAL_MS + this.#queued.size * SCAN_INTERVAL_PER_CALL_MS;
+    return [...this.#queued].filter(
+      ({ isSheddable, submissionTime, timeoutMs, priority }) =>
+        isSheddable &&
+        this.congestion.isOverdue(now, submissionTime, timeoutMs / (priority === PRIORITIES.low ? 8 : 4)),
+    );
+  }
+
+  /** Returns when a queued request may become overdue, or when the delay that a gateway has asked for ends. */
+  getQueueDeadline(now: number): number {
+    if (this.#queued.size === 0) return Infinity;
+    const { overloadEndTime, resumeTime } = this.congestion;
+    return Math.min(now < overloadEndTime ? this.#nextScanTime : Infinity, now < resumeTime ? resumeTime : Infinity);
+  }
+
   /** Precedes removeEntry for a request that ends without results. */
-  recordAbandonment({ sequence, startTime, unansweredCopyCount }: Entry): void {
-    if (startTime !== undefined && unansweredCopyCount > 0) this.#abandoned ??= { sequence, startTime };
+  recordAbandonment({ sequence, startTime, unansweredCopyCount }: Entry, isTimeout = false): void {
+    if (startTime === undefined || unansweredCopyCount === 0) return;
+    this.#abandoned ??= { sequence, startTime };
+    this.congestion.keepAbandonedSlot(sequence, isTimeout);
   }
 
   /** Ends the timing of an abandoned request up to sequence, which has a reply. Returns the startTime of sequence. */
@@ -117,7 +159,7 @@ export class RequestWindow<Entry extends WindowEntry> {
 
   /** Returns the copies to transmit now, and counts them as transmitted. */
   takeTransmissions(now = 0): Transmission[] {
-    const transmissions = this.#takeTimeoutCopies();
+    const transmissions = this.#takeTimeoutCopies(now);
     const lowestUnanswered = this.#lowestUnanswered;
     const queued = this.#queued.values();
     for (; this.#cursor < lowestUnanswered + WINDOW_SIZE; this.#cursor++) {
@@ -129,6 +171,8 @@ export class RequestWindow<Entry extends WindowEntry> {
       const isResend = entry.sequence !== 0;
       if (!isResend) {
         if (this.activeBarrier !== undefined && entry.barrier !== this.activeBarrier) break;
+        if (!this.#canDequeue(entry, now)) break;
+        this.congestion.hasSpareSlot = false;
         entry.onDequeue?.();
         this.activeBarrier = entry.barrier;
         entry.sequence = this.#nextSequence++;
@@ -137,29 +181,41 @@ export class RequestWindow<Entry extends WindowEntry> {
         this.#shedder.recordTransmission(entry, now);
       }
       entry.startTime ??= now;
-      transmissions.push(this.#createTransmission(entry, isResend));
+      transmissions.push(this.#createTransmission(entry, isResend, now));
     }
     return transmissions;
   }
 
+  /** The calls before an urgent one ignore the congestion window, because it must not pass them. */
+  #canDequeue(entry: Entry, now: number): boolean {
+    const { hasSpareSlot, windowSize, resumeTime } = this.congestion;
+    const isLimited = entry.isSheddable && !this.#shedder.hasUrgentEntry;
+    const hasSlot = hasSpareSlot || this.load < (isLimited ? windowSize : WINDOW_SIZE);
+    return hasSlot && now < entry.deadline && !(isLimited && now < resumeTime);
+  }
+
   /** Returns a copy of the lowest request if a resend timeout is due for it, and otherwise nothing. */
-  #takeTimeoutCopies(): Transmission[] {
+  #takeTimeoutCopies(now: number): Transmission[] {
     const lowest = this.#isLowestResendDue ? this.#inFlight.get(this.#lowestUnanswered) : undefined;
     this.#isLowestResendDue = false;
     if (lowest === undefined || lowest.sequence >= this.#cursor) return [];
-    return [this.#createTransmission(lowest, true)];
+    return [this.#createTransmission(lowest, true, now)];
   }
 
-  #createTransmission(entry: Entry, isResend: boolean): Transmission {
+  #createTransmission(entry: Entry, isResend: boolean, now: number): Transmission {
     entry.unansweredCopyCount++;
     entry.unrefusedCopyCount++;
     if (isResend) this.counts.resendCount++;
-    return { sequence: entry.sequence, lowestUnanswered: this.#lowestUnanswered, events: entry.events };
+    // An earlier copy may have been applied, and only this one can fetch its results.
+    const priority = entry.isSheddable && entry.unrefusedCopyCount > 1 ? PRIORITIES.bulk : entry.priority;
+    const { sequence, events, deadline } = entry;
+    return { sequence, lowestUnanswered: this.#lowestUnanswered, events, timeoutMs: deadline - now, priority };
   }
 
   /** Schedules a copy of the lowest request only, because each copy adds to the load of a slow cluster. */
   recordResendTimeout(): void {
     this.#isLowestResendDue = true;
+    this.congestion.hasSpareSlot = this.#inFlight.size === 0;
     this.#backoffEndSequence = this.#nextSequence;
     this.#resendTimeoutMs = Math.min(MAX_RESEND_TIMEOUT_MS, 2 * this.#resendTimeoutMs);
   }
@@ -189,6 +245,13 @@ export class RequestWindow<Entry extends WindowEntry> {
     this.#firstPipelinedSequence = this.#nextSequence;
   }
 
+  /** Handles the refusal of a copy that an overloaded gateway has dropped. Returns whether the cursor moved back. */
+  resendDroppedEntry(entry: Entry): boolean {
+    if (entry.sequence >= this.#cursor || entry.unansweredCopyCount > 0) return false;
+    this.#cursor = entry.sequence;
+    return true;
+  }
+
   /** Handles a gap, busy or malformed reply to entry. Returns whether the cursor moved back. */
   requestResend(entry: Entry, isBusy: boolean): boolean {
     if (isBusy) this.#firstPipelinedSequence = this.#nextSequence;
@@ -212,6 +275,8 @@ export class RequestWindow<Entry extends WindowEntry> {
       entry.startTime = undefined;
     }
     this.#abandoned = undefined;
+    this.congestion.abandonedSequences = [];
+    this.congestion.resumeTime = 0;
     this.#resendTimeoutMs = MIN_RESEND_TIMEOUT_MS;
     this.rewindCursor();
   }

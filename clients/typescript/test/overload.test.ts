@@ -2,8 +2,9 @@ import assert from 'node:assert/strict';
 import { it } from 'node:test';
 import { OPERATION_CODES } from '../src/codes.js';
 import { encodeEvents } from '../src/events.js';
-import { createId } from '../src/index.js';
-import { isUrgent, MAX_URGENT_WAIT_MS } from '../src/overload.js';
+import { PRIORITIES } from '../src/frames.js';
+import { createId, type Operation } from '../src/index.js';
+import { getPriority, isUrgent, MAX_URGENT_WAIT_MS } from '../src/overload.js';
 import { RequestWindow, WindowEntry } from '../src/window.js';
 
 /** Queues holds, a release and a confirm. One window of requests is answered after each round trip. */
@@ -49,4 +50,70 @@ it('takes each operation that begins a hold for one', () => {
     events.writeUInt8(code, 0);
     assert.equal(isUrgent(events), !name.startsWith('hold'), name);
   }
+});
+
+function addCalls(window: RequestWindow<WindowEntry>, count: number, operation: Operation, timeoutMs = 1000) {
+  const events = encodeEvents([{ operation }]);
+  const entries = Array.from(
+    { length: count },
+    () => new WindowEntry(events, 0, timeoutMs, getPriority(events, timeoutMs)),
+  );
+  for (const entry of entries) window.addEntry(entry);
+  return entries;
+}
+
+it('keeps the slots of abandoned requests until a reply or a resend timeout', () => {
+  const window = new RequestWindow<WindowEntry>();
+  const abandoned = addCalls(window, 64, 'hold');
+  window.takeTransmissions(0);
+  for (const entry of abandoned) {
+    window.recordAbandonment(entry, true);
+    window.removeEntry(entry);
+  }
+  addCalls(window, 10, 'hold', 30_000);
+  assert.equal(window.takeTransmissions(1000).length, 0);
+  window.recordResendTimeout();
+  assert.equal(window.takeTransmissions(1000).length, 1);
+  window.congestion.releaseAbandonedSlots(1000, 4);
+  assert.equal(window.takeTransmissions(1000).length, 3);
+});
+
+it('keeps sheddable calls within the congestion window, unless an urgent one is behind them', () => {
+  const window = new RequestWindow<WindowEntry>();
+  window.congestion.observeShedding(0, 100, 8);
+  addCalls(window, 10, 'hold');
+  assert.equal(window.takeTransmissions(99).length, 0);
+  assert.equal(window.takeTransmissions(100).length, 4);
+  addCalls(window, 1, 'release');
+  addCalls(window, 1, 'hold');
+  assert.equal(window.takeTransmissions(100).length, 7);
+});
+
+it('sheds queued reads before holds, and no confirm or call with a long timeout', () => {
+  const window = new RequestWindow<WindowEntry>();
+  const [reads, holds] = [addCalls(window, 1, 'lookup'), addCalls(window, 1, 'hold')];
+  addCalls(window, 1, 'confirm');
+  addCalls(window, 1, 'hold', 10_000);
+  assert.deepEqual(window.selectOverdueEntries(0), []);
+  window.congestion.observeQueueDelay(0, 25, 1);
+  assert.deepEqual(window.selectOverdueEntries(300), []);
+  assert.deepEqual(window.selectOverdueEntries(400), reads);
+  assert.deepEqual(window.selectOverdueEntries(900), [...reads, ...holds]);
+  assert.deepEqual(window.selectOverdueEntries(1000), []);
+});
+
+it('sends the remaining time, and lets no gateway shed a copy that follows an unrefused one', () => {
+  const window = new RequestWindow<WindowEntry>();
+  addCalls(window, 1, 'hold');
+  const copies = window.takeTransmissions(100);
+  window.recordDisconnect();
+  addCalls(window, 1, 'hold', 300);
+  copies.push(...window.takeTransmissions(300));
+  assert.deepEqual(
+    copies.map(({ timeoutMs, priority }) => [timeoutMs, priority]),
+    [
+      [900, PRIORITIES.normal],
+      [700, PRIORITIES.bulk],
+    ],
+  );
 });

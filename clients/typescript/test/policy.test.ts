@@ -115,7 +115,8 @@ class TraceReplay implements PolicyOwner {
     const [first = 0, second = 0, connectionCount = 0] = values.map(Number);
     if (event === 'error') return [{ type: 'error', code: first, text: '' }];
     if (event === 'pong') return [{ type: 'pong', outageMs: first, recentLatencyMs: second }];
-    if (event === 'reply') return [{ type: 'reply', status: 1, sequence: 0, checksum: 0n, results: Buffer.alloc(0) }];
+    if (event === 'reply')
+      return [{ type: 'reply', status: 1, sequence: 0, checksum: 0n, results: Buffer.alloc(0), queueDelayMs: 0 }];
     const welcome = {
       type: 'welcome',
       clusterId: '',

@@ -2,7 +2,7 @@ import assert from 'node:assert/strict';
 import { getEventListeners } from 'node:events';
 import { describe, it, type TestContext } from 'node:test';
 import { ERROR_CODES } from '../src/codes.js';
-import { createFrame, encodeClose, FRAME_TYPES } from '../src/frames.js';
+import { createFrame, encodeClose, FRAME_TYPES, PRIORITIES } from '../src/frames.js';
 import {
   Client,
   type ClientConfig,
@@ -341,4 +341,26 @@ it('fails a forbidden request, and resends a limited one until its timeout', asy
   const limited = client.submit(EVENTS, { timeoutMs: 1000 });
   await refuseRequest(3, false, 5000);
   await assert.rejects(limited, { code: 'limit_exceeded', message: /^not applied: name/ });
+});
+
+it('fails a shed request as not applied, and resends a dropped one', async (context) => {
+  const { connection, client } = await startClient(context);
+  const dropRequest = (request: Buffer, retryAfterMs: number) => {
+    const frame = createFrame(FRAME_TYPES.refusal, 20, 2);
+    request.copy(frame, 8, 8, 16);
+    frame.writeUInt32LE(retryAfterMs, 16);
+    connection.socket.write(frame);
+  };
+  const shed = assert.rejects(client.submit(EVENTS, { timeoutMs: 9000 }), {
+    name: 'NotAppliedError',
+    code: 'overloaded',
+  });
+  const dropped = client.submit(EVENTS);
+  const request = await connection.readRequest(1, 1);
+  assert.ok(request[5] === PRIORITIES.low && request.readUInt16LE(6) > 0 && request.readUInt16LE(6) <= 9000);
+  const next = await connection.readRequest(2, 1);
+  dropRequest(request, 1);
+  dropRequest(next, 0);
+  connection.sendReply(await connection.readRequest(2, 2));
+  await Promise.all([shed, dropped]);
 });

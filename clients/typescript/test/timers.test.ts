@@ -25,10 +25,19 @@ async function startSession(context: TestContext) {
     connection,
     advanceTime: (durationMs: number) => session.handleTick((now += durationMs)),
     submitRequest: () =>
-      new Promise((resolve) => session.addRequest(new Request(encodeEvents([{ operation: 'lookup_show' }]), resolve))),
+      new Promise((resolve) =>
+        session.addRequest(new Request(encodeEvents([{ operation: 'lookup_show' }]), Infinity, resolve)),
+      ),
     /** Delivers a reply without the socket, so that it is handled before the next call. */
     deliverExtraReply: (sequence: number) =>
-      session.handleReply({ type: 'reply', status: 2, sequence, checksum: 0n, results: Buffer.alloc(0) }),
+      session.handleReply({
+        type: 'reply',
+        queueDelayMs: 0,
+        status: 2,
+        sequence,
+        checksum: 0n,
+        results: Buffer.alloc(0),
+      }),
   };
 }
 

@@ -93,6 +93,8 @@ const encoders: Record<string, (fields: Fields) => Buffer> = {
       sequence: getNumber(fields.Sequence),
       lowestUnanswered: getNumber(fields.LowestUnanswered),
       events: getBytes(fields.Events),
+      timeoutMs: getNumber(fields.TimeoutMicroseconds) / 1000 || Infinity,
+      priority: getNumber(fields.Priority),
     }),
   ping: (fields) =>
     encodePing((fields.RefreshSession ? PING_FLAGS.refreshSession : 0) | (fields.IsStandby ? PING_FLAGS.standby : 0)),
@@ -110,6 +112,7 @@ const expectedFields: Record<string, (fields: Fields) => object> = {
     sequence: getNumber(fields.Sequence),
     checksum: BigInt(fields.Checksum ?? 0),
     results: getBytes(fields.Results),
+    queueDelayMs: getNumber(fields.QueueDelayMicroseconds) / 1000,
   }),
   error: (fields) => ({ code: fields.Code, text: fields.Text }),
   pong: (fields) => ({

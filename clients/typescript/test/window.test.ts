@@ -1,8 +1,9 @@
 import assert from 'node:assert/strict';
 import { it } from 'node:test';
+import { WINDOW_SIZE } from '../src/congestion.js';
 import { EVENT_SIZE } from '../src/events.js';
 import type { Transmission } from '../src/frames.js';
-import { RequestWindow, WINDOW_SIZE, WindowEntry } from '../src/window.js';
+import { RequestWindow, WindowEntry } from '../src/window.js';
 import { createRandom } from './support/helpers.js';
 
 type Response = { kind: 'results' | 'gap' | 'busy' | 'stale'; copy: Transmission };
