@@ -150,15 +150,17 @@ func BenchmarkRecovery(b *testing.B) {
 			load := recoveryLoad{b, cluster, d, make(chan reservation.ID, 100)}
 			load.measureCapacity(4 * time.Second) // The compiler of the client's runtime warms up.
 			capacity := load.measureCapacity(2 * time.Second)
-			b.ReportMetric(0, "ns/op")
-			b.ReportMetric(capacity, "calls/s")
 			for _, timeout := range []time.Duration{250 * time.Millisecond, time.Second, 3 * time.Second} {
-				stallTime, _ := load.runFault(0.6*capacity, timeout, true)
-				overloadTime, overloadRate := load.runFault(0.6*capacity, timeout, false)
-				b.ReportMetric(stallTime.Seconds(), fmt.Sprintf("s-after-stall/%v", timeout))
-				b.ReportMetric(overloadTime.Seconds(), fmt.Sprintf("s-after-overload/%v", timeout))
-				b.ReportMetric(overloadRate, fmt.Sprintf("calls/s-in-overload/%v", timeout))
-				load.checkNotAppliedOrders()
+				for _, fault := range []string{"stall", "overload"} {
+					b.Run(fmt.Sprintf("%s/%v", fault, timeout), func(b *testing.B) {
+						recoveryTime, faultRate := load.runFault(0.6*capacity, timeout, fault == "stall")
+						b.ReportMetric(0, "ns/op")
+						b.ReportMetric(capacity, "calls/s")
+						b.ReportMetric(faultRate, "calls/s-in-fault")
+						b.ReportMetric(recoveryTime.Seconds(), "s-to-recover")
+						load.checkNotAppliedOrders()
+					})
+				}
 			}
 		})
 	}
