@@ -108,7 +108,7 @@ func (l *recoveryLoad) runFault(
 			}
 		})
 		if !isStall && isInFault(offset) {
-			offset += time.Duration(float64(time.Second) / (rate * 2 / 0.6))
+			offset += time.Duration(float64(time.Second) / (rate * 1.5 / 0.6))
 		} else {
 			offset += time.Duration(float64(time.Second) / rate)
 		}
@@ -130,8 +130,8 @@ func (l *recoveryLoad) checkNotAppliedOrders() {
 }
 
 // BenchmarkRecovery offers 60% of what one client process and the cluster serve, in an open loop with TLS. It then
-// pauses the replicas, or offers 200%. A recovery time of 4 s means that the calls have not recovered.
-// The gateway runs for a tenth of the time, so that it saturates before the client's process does.
+// pauses the replicas, or offers 150%. A recovery time of 4 s means that the calls have not recovered.
+// The gateway runs for a small part of the time, so that it saturates before the client's process does.
 func BenchmarkRecovery(b *testing.B) {
 	for _, current := range implementations[1:] {
 		b.Run(current.name, func(b *testing.B) {
@@ -145,7 +145,7 @@ func BenchmarkRecovery(b *testing.B) {
 			cluster := testCluster{processes, b}
 			gatewayIDs := cluster.GetNodeIDs()[len(cluster.Config.Replicas):]
 			cluster.importShow(1, "section,capacity\nLawn,4000000\n")
-			require.NoError(b, cluster.Stutter(9*time.Millisecond, 10*time.Millisecond, gatewayIDs...))
+			require.NoError(b, cluster.Stutter(14*time.Millisecond, 15*time.Millisecond, gatewayIDs...))
 			d := startDriver(b, current, cluster.getEndpoints("sales", cluster.Config.Gateways...))
 			load := recoveryLoad{b, cluster, d, make(chan reservation.ID, 100)}
 			load.measureCapacity(4 * time.Second) // The compiler of the client's runtime warms up.

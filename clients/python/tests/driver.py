@@ -35,6 +35,7 @@ class Driver:
         self.client = client
         self.loop = asyncio.new_event_loop()
         self.seat_maps: dict[int, SeatMap] = {}
+        self.tasks: set[asyncio.Task[None]] = set()
         self.output_lock = threading.Lock()
         threading.Thread(target=self.loop.run_forever, daemon=True).start()
 
@@ -123,6 +124,14 @@ class Driver:
             next_offset = batch.next_offset
         return {"changes": changes, "next_offset": next_offset}
 
+    def start_commands(self, lines: list[bytes], executor: ThreadPoolExecutor) -> None:
+        for command in map(msgspec.json.decode, lines):
+            if isinstance(self.client, packlog.AsyncClient) and command["call"] == "apply":
+                self.tasks.add(task := self.loop.create_task(self.run_apply_task(self.client, command)))
+                task.add_done_callback(self.tasks.discard)
+            else:
+                executor.submit(self.run_command, command)
+
     def run_command(self, command: dict[str, Any]) -> None:
         with self.write_answer(command) as answer:
             answer["result"] = getattr(self, command["call"])(**command["arguments"])
@@ -165,11 +174,10 @@ def main() -> None:
         options["silence_timeout"] = int(silence_timeout_ms) / 1000
     driver = Driver(client_type(addresses.split(","), credential_file or None, **options))
     with ThreadPoolExecutor(MAX_THREAD_COUNT) as executor:
-        for command in map(msgspec.json.decode, sys.stdin.buffer):
-            if isinstance(driver.client, packlog.AsyncClient) and command["call"] == "apply":
-                asyncio.run_coroutine_threadsafe(driver.run_apply_task(driver.client, command), driver.loop)
-            else:
-                executor.submit(driver.run_command, command)
+        partial_line = b""
+        while chunk := os.read(sys.stdin.fileno(), 1 << 16):
+            *lines, partial_line = (partial_line + chunk).split(b"\n")
+            driver.loop.call_soon_threadsafe(driver.start_commands, lines, executor)
 
 
 if __name__ == "__main__":

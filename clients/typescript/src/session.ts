@@ -495,7 +495,8 @@ export class Session implements PolicyOwner {
           new PacklogError('queue_full', 'a confirm, an extend or a release is overdue behind it'),
         );
       }
-      const frames = this.#window.takeTransmissions(now).map(encodeRequest);
+      const failRequest = (request: Request) => this.failRequest(request, this.createTimeoutError(request.timeoutMs));
+      const frames = this.#window.takeTransmissions(now, failRequest).map(encodeRequest);
       if (frames.length > 0) link.writeBytes(Buffer.concat(frames));
     }
     this.#armTimer(now);

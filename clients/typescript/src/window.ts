@@ -4,6 +4,8 @@ import { LoadShedder } from './overload.js';
 
 const MIN_RESEND_TIMEOUT_MS = 5000;
 const MAX_RESEND_TIMEOUT_MS = 40_000;
+/** A request needs a quarter of its timeout, or this time, for its round trip. */
+const MAX_TIME_RESERVE_MS = 250;
 // A search for overdue calls takes linear time, so the interval grows with the queue.
 const MIN_SCAN_INTERVAL_MS = 10;
 const SCAN_INTERVAL_PER_CALL_MS = 0.001;
@@ -157,8 +159,11 @@ export class RequestWindow<Entry extends WindowEntry> {
     this.#cursor = Math.max(this.#cursor, this.#lowestUnanswered);
   }
 
-  /** Returns the copies to transmit now, and counts them as transmitted. */
-  takeTransmissions(now = 0): Transmission[] {
+  /**
+   * Returns the copies to transmit now, and counts them as transmitted. It passes each request that would leave the
+   * queue just before its timeout to failEntry, which must remove it.
+   */
+  takeTransmissions(now = 0, failEntry = (entry: Entry) => this.removeEntry(entry)): Transmission[] {
     const transmissions = this.#takeTimeoutCopies(now);
     const lowestUnanswered = this.#lowestUnanswered;
     const queued = this.#queued.values();
@@ -172,6 +177,11 @@ export class RequestWindow<Entry extends WindowEntry> {
       if (!isResend) {
         if (this.activeBarrier !== undefined && entry.barrier !== this.activeBarrier) break;
         if (!this.#canDequeue(entry, now)) break;
+        if (entry.deadline - now < Math.min(entry.timeoutMs / 4, MAX_TIME_RESERVE_MS)) {
+          failEntry(entry);
+          this.#cursor--; // The next request takes this sequence.
+          continue;
+        }
         this.congestion.hasSpareSlot = false;
         entry.onDequeue?.();
         this.activeBarrier = entry.barrier;
@@ -191,7 +201,7 @@ export class RequestWindow<Entry extends WindowEntry> {
     const { hasSpareSlot, windowSize, resumeTime } = this.congestion;
     const isLimited = entry.isSheddable && !this.#shedder.hasUrgentEntry;
     const hasSlot = hasSpareSlot || this.load < (isLimited ? windowSize : WINDOW_SIZE);
-    return hasSlot && now < entry.deadline && !(isLimited && now < resumeTime);
+    return hasSlot && !(isLimited && now < resumeTime);
   }
 
   /** Returns a copy of the lowest request if a resend timeout is due for it, and otherwise nothing. */

@@ -107,13 +107,15 @@ it('sends the remaining time, and lets no gateway shed a copy that follows an un
   addCalls(window, 1, 'hold');
   const copies = window.takeTransmissions(100);
   window.recordDisconnect();
-  addCalls(window, 1, 'hold', 300);
+  addCalls(window, 1, 'hold', 390); // It is about to expire, so it is not sent.
+  addCalls(window, 1, 'hold', 500);
   copies.push(...window.takeTransmissions(300));
   assert.deepEqual(
     copies.map(({ timeoutMs, priority }) => [timeoutMs, priority]),
     [
       [900, PRIORITIES.normal],
       [700, PRIORITIES.bulk],
+      [200, PRIORITIES.normal],
     ],
   );
 });

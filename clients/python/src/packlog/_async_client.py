@@ -234,7 +234,7 @@ class AsyncClient:
         try:
             return await self._await_until_close(self._exchange_messages, attempt)
         except _TRANSPORT_ERRORS as error:
-            if self._connector is not None:
+            if self._connector is not None and attempt.has_node_failed(error):
                 self._connector.expire_connections(attempt.node.address)
             return describe_exception(attempt, error, may_apply=not isinstance(error, _CONNECT_ERRORS))
 

@@ -217,7 +217,8 @@ class Client:
         except _TRANSPORT_ERRORS as error:
             if connection is not None:
                 connection.close()
-            self._pool.close_node_connections(attempt)
+            if attempt.has_node_failed(error):
+                self._pool.close_node_connections(attempt)
             return describe_exception(attempt, error, may_apply=connection is not None)
         self._pool.release_connection(attempt, connection)
         if self._policy.is_closed:

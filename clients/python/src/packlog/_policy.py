@@ -52,6 +52,12 @@ class Attempt:
     headers: dict[str, str]
     body: bytes | None
     silence_timeout: float
+    is_shortened: bool = False
+    """Whether the call's deadline has shortened silence_timeout."""
+
+    def has_node_failed(self, error: Exception) -> bool:
+        """A shortened timeout says nothing about the other connections, and new ones would cost handshakes."""
+        return not (self.is_shortened and isinstance(error, TimeoutError))
 
 
 @dataclass(slots=True)
@@ -183,9 +189,10 @@ class Policy:
             headers = headers | {HISTORY_HEADER: history}
         if request.idempotency_key is not None:
             headers = headers | {"Idempotency-Key": request.idempotency_key}
-        timeout = max(self.directory.get_silence_timeout(), request.min_silence_timeout)
-        timeout = max(min(timeout, deadline - time.monotonic()), 0.001)
-        return Attempt(node, "GET" if request.body is None else "POST", request.path, headers, request.body, timeout)
+        full_timeout = max(self.directory.get_silence_timeout(), request.min_silence_timeout)
+        timeout = max(min(full_timeout, deadline - time.monotonic()), 0.001)
+        method = "GET" if request.body is None else "POST"
+        return Attempt(node, method, request.path, headers, request.body, timeout, timeout < full_timeout)
 
     def check_history(self, node: Node, history: str) -> Failure | None:
         """Follows a fork, or returns why the client must discard a result whose header is `history`."""
@@ -414,7 +421,7 @@ class Policy:
 
     def _send_attempt(self, attempt: Attempt, request: Request[T], state: _CallState) -> Steps[T | Failure]:
         """Lets the node refuse the attempt before the socket's timeout, which would cost the connection."""
-        timeout = attempt.silence_timeout - min(attempt.silence_timeout / 10, _MAX_RESPONSE_MARGIN)
+        timeout = attempt.silence_timeout - min(attempt.silence_timeout / 5, _MAX_RESPONSE_MARGIN)
         attempt.headers = attempt.headers | {_TIMEOUT_HEADER: str(math.ceil(timeout * 1000))}
         start_time = time.monotonic()
         response = yield attempt

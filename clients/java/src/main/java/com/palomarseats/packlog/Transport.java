@@ -3,6 +3,7 @@ package com.palomarseats.packlog;
 import com.palomarseats.packlog.Models.GatewayList;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
+import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
@@ -170,7 +171,7 @@ final class Transport {
 
   /** Lets the node refuse an attempt before the socket's timeout, which would cost the connection. */
   private static int computeAnnouncedMillis(int silenceMillis) {
-    return silenceMillis - Math.min(silenceMillis / 10, MAX_RESPONSE_MARGIN_MILLIS);
+    return silenceMillis - Math.min(silenceMillis / 5, MAX_RESPONSE_MARGIN_MILLIS);
   }
 
   private <T> T sendAttempts(Request<T> request, CallWindow.Ticket ticket) {
@@ -514,7 +515,10 @@ final class Transport {
       body = Connection.readBody(response);
     } catch (IOException error) {
       connection.close();
-      node.closeIdleConnections(); // Each would cost an attempt, also behind a load balancer.
+      // A timeout that the call's deadline has shortened says nothing about the other connections.
+      if (!(error instanceof SocketTimeoutException) || silenceMillis >= directory.getSilenceTimeoutMillis()) {
+        node.closeIdleConnections(); // Each would cost an attempt, also behind a load balancer.
+      }
       throw AttemptException.describeException(node, error, mayApply);
     }
     boolean isReusable = Connection.isReusable(response);

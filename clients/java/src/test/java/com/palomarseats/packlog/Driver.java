@@ -36,6 +36,7 @@ import java.util.stream.Stream;
 public final class Driver {
   private static final ObjectMapper MAPPER =
       Json.MAPPER.copy().registerModule(new SimpleModule().addSerializer(Instant.class, ToStringSerializer.instance));
+  private static final Map<Class<?>, Map<String, Method>> METHODS_BY_FIELD = new ConcurrentHashMap<>();
 
   private final Client client;
   private final Map<Long, SeatMap> seatMaps = new ConcurrentHashMap<>();
@@ -70,11 +71,20 @@ public final class Driver {
     };
   }
 
+  private static Map<String, Method> mapFieldsToMethods(Class<?> type) {
+    Map<String, Method> methods = new HashMap<>();
+    for (Method method : type.getDeclaredMethods()) {
+      methods.put(method.getName().replaceAll("[A-Z]", "_$0").toLowerCase(Locale.ROOT).replace("with_", ""), method);
+    }
+    return methods;
+  }
+
   /** Calls the with method of each optional field. */
   private static Event parseEvent(JsonNode fields) throws ReflectiveOperationException {
     Event event = createEvent(fields);
-    for (Method method : event.getClass().getDeclaredMethods()) {
-      String name = method.getName().replaceAll("[A-Z]", "_$0").toLowerCase(Locale.ROOT).replace("with_", "");
+    for (var entry : METHODS_BY_FIELD.computeIfAbsent(event.getClass(), Driver::mapFieldsToMethods).entrySet()) {
+      String name = entry.getKey();
+      Method method = entry.getValue();
       if (fields.has(name)) {
         var type = MAPPER.constructType(method.getGenericParameterTypes()[0]);
         event = (Event) method.invoke(event, MAPPER.<Object>convertValue(fields.get(name), type));
