@@ -112,6 +112,9 @@ linters:
       # A struct tag cannot span lines.
       - linters: [lll]
         source: '`toml:".*"`$'
+      # Events without an operation ID get the same answer from the deprecated methods.
+      - linters: [staticcheck]
+        text: 'SA1019: .*\.Apply(All)? is deprecated'
 
 formatters:
   enable:

@@ -8,7 +8,7 @@ import (
 
 // Apply is ApplyEvent, but returns StatusAlreadyApplied as a *RejectionError.
 //
-// Prefer [Operations.ApplyEvent]. Test Result.Status before an effect that must happen only once.
+// Deprecated: Use [Operations.ApplyEvent]. Test Result.Status before an effect that must happen only once.
 func (o Operations) Apply(ctx context.Context, event reservation.Event) (reservation.Result, error) {
 	result, err := o.ApplyEvent(ctx, event)
 	if result.Status == reservation.StatusAlreadyApplied {
@@ -19,7 +19,7 @@ func (o Operations) Apply(ctx context.Context, event reservation.Event) (reserva
 
 // ApplyAll is ApplyChain, but returns StatusAlreadyApplied as a *RejectionError.
 //
-// Prefer [Operations.ApplyChain]. Test each Result.Status before an effect that must happen only once.
+// Deprecated: Use [Operations.ApplyChain]. Test each Result.Status before an effect that must happen only once.
 func (o Operations) ApplyAll(ctx context.Context, events ...reservation.Event) ([]reservation.Result, error) {
 	results, err := o.ApplyChain(ctx, events...)
 	for index := range results {

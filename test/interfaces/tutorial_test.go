@@ -96,6 +96,8 @@ func TestTutorial(t *testing.T) { runGuide(t, "tutorial.md", "checkout") }
 
 func TestOnSaleGuide(t *testing.T) { runGuide(t, "on-sale.md", "checkout") }
 
+func TestCheckoutGuide(t *testing.T) { runGuide(t, "checkout.md", "checkout/webhook") }
+
 func runGuide(t *testing.T, fileName, goExample string) {
 	for _, program := range []string{"bash", "curl"} {
 		require.FindProgram(t, program)
