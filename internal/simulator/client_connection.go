@@ -5,18 +5,28 @@ import (
 	"slices"
 
 	"github.com/palomar-seats/packlog/internal/protocol/clientcore"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 // clientConnection is one attempt of a client to reach a gateway.
 type clientConnection struct {
 	events *clientcore.Connection
 	// endpoint is nil until the attempt succeeds.
-	endpoint *endpoint
-	isClosed bool
+	endpoint      *endpoint
+	isClosed      bool
+	omitsTimeouts bool
 }
 
 // Send implements clientcore.Link.
-func (c *clientConnection) Send(frame []byte) { c.endpoint.sendFrame(frame) }
+func (c *clientConnection) Send(frame []byte) {
+	if c.omitsTimeouts && wire.ClientFrame(frame).GetType() == wire.ClientFrameRequest {
+		request, err := wire.ParseClientRequest(frame)
+		requireNoError(err, "parse a request")
+		request.Timeout, request.Priority = 0, wire.PriorityBulk
+		frame = wire.AppendClientRequest(nil, request)
+	}
+	c.endpoint.sendFrame(frame)
+}
 
 // Close implements clientcore.Link.
 func (c *clientConnection) Close() {
@@ -36,7 +46,7 @@ func (s *simulation) getGatewayAddresses() (addresses []string) {
 // Dial implements clientcore.Driver.
 func (c *clientNode) Dial(events *clientcore.Connection) clientcore.Link {
 	index := slices.IndexFunc(c.gateways, func(g *gatewayNode) bool { return g.getAddress() == events.GetAddress() })
-	connection, gateway := &clientConnection{events: events}, c.gateways[index]
+	connection, gateway := &clientConnection{events: events, omitsTimeouts: c.omitsTimeouts}, c.gateways[index]
 	c.post(c.drawDelay(c.network.meanDelay), func() {
 		switch {
 		case connection.isClosed:

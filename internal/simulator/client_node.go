@@ -24,6 +24,10 @@ type clientNode struct {
 	tickTimer      timer
 	// acknowledgedTag is the highest Request.Tag, a submission time, among the applied requests.
 	acknowledgedTag uint64
+	// calls is empty without Options.Overloads.
+	calls clientcore.Queue[struct{}]
+	// omitsTimeouts makes the gateways see a client of release 0.6.
+	omitsTimeouts bool
 }
 
 func (c *clientNode) start() {
@@ -35,6 +39,7 @@ func (c *clientNode) start() {
 	group, err := clientcore.NewGroup(config, c.random.Uint64())
 	requireNoError(err, "start "+c.name)
 	c.group, c.isRunning = group, true
+	c.omitsTimeouts = c.parameters.isOverloaded && c.random.IntN(4) == 0
 	c.openSession()
 }
 
@@ -50,8 +55,11 @@ func (c *clientNode) openSession() {
 	c.setTickTimer()
 }
 
+// setTickTimer follows each event of the session.
 func (c *clientNode) setTickTimer() {
-	if deadline := c.session.GetNextDeadline(); deadline != clientcore.NoDeadline {
+	c.submitQueuedCalls()
+	deadline := min(c.session.GetNextDeadline(), c.calls.GetNextDeadline(c.session))
+	if deadline != clientcore.NoDeadline {
 		c.tickTimer.setDeadline(&c.process, deadline, c.tick)
 	}
 }
@@ -63,14 +71,16 @@ func (c *clientNode) tick() {
 
 // submit sends events unless the session's window is full or the session is ending.
 func (c *clientNode) submit(events []byte, deadline time.Duration) {
-	if !c.session.CanSubmit() {
-		return
+	if c.session.CanSubmit() {
+		c.submitRequest(clientcore.Request{Events: events, Tag: uint64(c.now), Deadline: deadline})
+		c.setTickTimer()
 	}
-	request := clientcore.Request{Events: events, Tag: uint64(c.now), Deadline: deadline}
+}
+
+func (c *clientNode) submitRequest(request clientcore.Request) {
 	c.record.requests = append(c.record.requests, &requestRecord{events: request.Events})
 	_, err := c.session.Submit(c.now, request)
 	requireNoError(err, "submit a request")
-	c.setTickTimer()
 }
 
 // OnComplete implements clientcore.Driver.
@@ -83,6 +93,9 @@ func (c *clientNode) OnComplete(completion clientcore.Completion) {
 		failf("P3: %s: %v", c.name, completion.Err)
 	}
 	c.oracle.history.checkCompletion(c.record, &completion)
+	if errors.Is(completion.Err, wire.ErrOverloaded) {
+		c.counters[CounterShedRequest]++
+	}
 	if completion.Outcome == clientcore.OutcomeApplied {
 		if c.observeLatency != nil {
 			c.observeLatency(c.now - time.Duration(completion.Tag))
@@ -123,6 +136,7 @@ func (c *clientNode) runWorkload() {
 	c.post(c.drawDelay(c.parameters.meanRequestInterval), c.runWorkload)
 	defer c.setTickTimer()
 	switch percentile := c.random.IntN(100); {
+	case percentile < 4 && c.parameters.isOverloaded && c.random.IntN(10) > 0: // Sessions last long enough to queue.
 	case percentile < 1:
 		c.session.Close(c.now)
 	case percentile < 2 && c.parameters.hasExpiringSessions:
@@ -151,6 +165,8 @@ func (c *clientNode) submitRandomRequest() {
 	}
 	if len(c.record.requests) == 0 && c.setupEvents != nil {
 		c.submit(c.setupEvents, deadline)
+	} else if c.parameters.isOverloaded {
+		c.queueRandomCall()
 	} else {
 		c.submit(c.workload.GenerateRequest(), deadline)
 	}

@@ -75,6 +75,9 @@ const (
 	CounterAbandonedLog
 	CounterRewoundConsumer
 	CounterRefusedRestore
+	CounterShedCall
+	CounterShedRequest
+	CounterDroppedRequest
 	counterCount
 )
 
@@ -92,6 +95,7 @@ var counterNames = [counterCount]string{
 	"membership_change", "voter_change", "reused_slot", "relayed_prepare", "promotion",
 	"registration", "registered_connection", "drained_gateway",
 	"lossy_fork", "refused_command", "interrupted_command", "abandoned_log", "rewound_consumer", "refused_restore",
+	"shed_call", "shed_request", "dropped_request",
 }
 
 // String returns the name of the counter in snake case.

@@ -130,7 +130,12 @@ func (g *gatewayNode) acceptClient(connection *endpoint) {
 // clientLink implements gateway.ClientLink.
 type clientLink struct{ *endpoint }
 
-func (l clientLink) Write(frame []byte) { l.sendFrame(frame) }
+func (l clientLink) Write(frame []byte) {
+	if wire.ClientFrame(frame).GetType() == wire.ClientFrameRefusal {
+		l.owner.counters[CounterDroppedRequest]++
+	}
+	l.sendFrame(frame)
+}
 
 func (l clientLink) IsWriteBlocked() bool { return false }
 

@@ -28,7 +28,7 @@ func (s *simulation) submitKeylessRequest() {
 		checkKeylessCompletion(request, &reply, err)
 	}
 	node.dispatch(func() {
-		err := node.core.Submit(s.now, gateway.Sender{}, batch, complete)
+		err := node.core.Submit(s.now, s.drawSender(), batch, complete)
 		if err != nil {
 			complete(multibatch.Reply{}, err)
 		}

@@ -38,6 +38,8 @@ type parameters struct {
 	meanRequestInterval time.Duration
 	maxBurstCount       int
 	deadlineProbability float64
+	// isOverloaded is Options.Overloads.
+	isOverloaded bool
 	// standbyProbability is that of a session keeping a standby connection.
 	standbyProbability float64
 	// hasExpiringSessions says that the idle timeout is shorter than the run.

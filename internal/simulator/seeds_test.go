@@ -43,6 +43,9 @@ var optionsByApplication = map[string]Options{
 	"ticketing-diverging": {DrawWorkload: drawTicketingWorkload, DamagesMemory: true},
 	"eventlog-diverging":  {DrawWorkload: drawEventLogWorkload, DamagesMemory: true},
 
+	"ticketing-overload": {DrawWorkload: drawTicketingWorkload, Overloads: true},
+	"eventlog-overload":  {DrawWorkload: drawEventLogWorkload, Overloads: true},
+
 	"ticketing-forks": {DrawWorkload: drawTicketingWorkload, LosesOps: true},
 	"eventlog-forks":  {DrawWorkload: drawEventLogWorkload, LosesOps: true},
 
@@ -102,6 +105,16 @@ func TestFixedSeeds(t *testing.T) {
 }
 
 func TestDatagramSeeds(t *testing.T) { runSeeds(t, "ticketing", firstDatagramSeed, fixedSeedCount/4) }
+
+func TestOverloadSeeds(t *testing.T) {
+	counters := runSeeds(t, "ticketing-overload", 1, 20)
+	counters.Add(new(runSeeds(t, "eventlog-overload", firstDatagramSeed, 20)))
+	for _, counter := range []Counter{CounterShedCall, CounterShedRequest, CounterDroppedRequest} {
+		if counters[counter] == 0 {
+			t.Errorf("no seed reached %s", counter)
+		}
+	}
+}
 
 func TestMembershipSeeds(t *testing.T) {
 	counters := runSeeds(t, "ticketing-members", 1, fixedSeedCount/20)

@@ -54,6 +54,8 @@ type Options struct {
 	RegistersGateways bool
 	// LosesOps adds losses of a majority of the voters, after which forced quorums lose committed ops.
 	LosesOps bool
+	// Overloads offers calls with timeouts and priorities at a higher rate than the gateways admit.
+	Overloads bool
 }
 
 // Run simulates one seed. The error describes the first violated check or panic.
@@ -76,6 +78,9 @@ func Run(seed uint64, options Options) (result Result, err error) {
 	if options.RegistersGateways {
 		parameters.spareGatewayCount = 1 + random.IntN(3)
 		parameters.gatewayCount += parameters.spareGatewayCount
+	}
+	if options.Overloads {
+		parameters.adaptToOverload(random)
 	}
 	if options.LosesOps {
 		parameters.adaptToLossyForks(random)
@@ -406,7 +411,8 @@ func (s *simulation) waitForProgress() {
 			if client.acknowledgedTag <= startTag && client.session.GetPendingCount() == 0 && uint64(s.now) > startTag {
 				client.submit(s.workload.GenerateRequest(), 0)
 			}
-			isDone = isDone && client.acknowledgedTag > startTag && client.session.GetPendingCount() == 0
+			isDone = isDone && client.acknowledgedTag > startTag && client.session.GetPendingCount() == 0 &&
+				client.calls.GetLength() == 0
 		}
 		return isDone
 	})

@@ -46,7 +46,7 @@ func (s *simulation) submitKeyedRequest() {
 	node.dispatch(func() {
 		// A gateway that is overloaded or has no primary refuses the batch.
 		submitTime := s.now
-		_ = node.core.Submit(s.now, gateway.Sender{}, batch, func(reply multibatch.Reply, err error) {
+		_ = node.core.Submit(s.now, s.drawSender(), batch, func(reply multibatch.Reply, err error) {
 			if err != nil {
 				checkAbortedSubmission(err, s.now-submitTime)
 				return
