@@ -56,6 +56,11 @@ func (g *generator) drawRequest(allowsUndefinedOperation bool) []reservation.Eve
 	if g.IntN(100) == 0 {
 		eventCount = g.maxEventCount
 	}
+	return g.drawRequestOfSize(eventCount, allowsUndefinedOperation)
+}
+
+// drawRequestOfSize returns eventCount events and their marker.
+func (g *generator) drawRequestOfSize(eventCount int, allowsUndefinedOperation bool) []reservation.Event {
 	events := make([]reservation.Event, eventCount)
 	for index := range events {
 		events[index] = g.drawEvent()

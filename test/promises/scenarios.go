@@ -55,6 +55,7 @@ var scenarios = map[string]scenario{
 	"overload": {inject: func(f *injector) {
 		f.floodDuring(32, f.requireSustainedService)
 	}, settings: []string{"gateway.max_queue_bytes=512KiB"}},
+	"shedding":            {inject: (*injector).shedDuringFaults, settings: []string{"gateway.max_queue_bytes=512KiB"}},
 	"diverged_primary":    {inject: (*injector).rejoinDivergedPrimary, settings: []string{"retention_bytes=32MiB"}},
 	"restart_at_peak":     {inject: (*injector).restartBackupAtPeak, settings: []string{"retention_bytes=32MiB"}},
 	"gateway_cannot_send": {inject: (*injector).cutGatewayOutput},

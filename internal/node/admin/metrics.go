@@ -157,6 +157,8 @@ func (w metricWriter) writeGatewayMetrics(statistics *gateway.Statistics, getRes
 	w.writeCounter("gateway_requests_total", "Packed requests.", statistics.RequestCount)
 	w.writeCounter("gateway_pauses_total", "Times that an overload paused a client.", statistics.PauseCount)
 	w.writeCounter("gateway_refusals_total", "Requests refused in an overload.", statistics.RefusalCount)
+	w.writeCounter("gateway_abandoned_requests_total", "Requests dropped because their callers had given up.",
+		statistics.AbandonedCount)
 	w.writeCounter("gateway_packs_total", "Built packs.", statistics.PackCount)
 	w.writeCounter("gateway_resent_packs_total", "Packs sent again.", statistics.ResentPackCount)
 	w.writeCounter("gateway_pack_bytes_total", "Size of the built packs after compression.",
