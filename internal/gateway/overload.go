@@ -73,7 +73,7 @@ func (g *Gateway) holdIfStalled(priority wire.Priority) bool {
 
 // observeProgress handles a result.
 func (g *Gateway) observeProgress() {
-	if g.now-g.lastResultTime >= minStallDuration {
+	if g.isStalled() {
 		g.overload.stallEndTime = g.now
 	}
 	g.lastResultTime, g.scheduler.awaitsResult = g.now, false

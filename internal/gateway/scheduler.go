@@ -107,7 +107,8 @@ type turn struct {
 }
 
 type scheduler struct {
-	window costWindow
+	window       costWindow
+	lightLimiter lightLimiter
 	// minLaneLimit is a quarter of Options.MaxInFlightWeight. By default it applies only during a drain.
 	minLaneLimit int64
 	pollCount    uint32
@@ -128,7 +129,8 @@ type scheduler struct {
 func (s *scheduler) getLaneLimit(share *share, index laneIndex) int64 {
 	size := max(s.window.getSize(), s.minLaneLimit)
 	if index != laneBulk {
-		return max(size, s.window.getMinLightCost()) * share.weight / credentials.DefaultWeight
+		minCost := s.lightLimiter.reduceLimit(s.window.getMinLightCost())
+		return max(size, minCost) * share.weight / credentials.DefaultWeight
 	}
 	// The shares divide this rate, so that it overloads no primary however many they are.
 	minRateCost := s.window.getMinRateCost() / int64(max(len(s.activeShares), 1))
@@ -146,13 +148,13 @@ func (s *scheduler) hasLaneRoom(share *share, index laneIndex) bool {
 	return share.lanes[index].inFlightCost < s.getLaneLimit(share, index)
 }
 
-// getQueueDelay returns for how long the first waiter of a lane that is not urgent has waited, apart from a stall.
+// getQueueDelay returns for how long a request of a lane now waits, unless it is urgent. A stall does not count.
 func (g *Gateway) getQueueDelay(share *share, index laneIndex) time.Duration {
-	waiters := share.lanes[index].normal.GetItems()
-	if len(waiters) == 0 {
-		return g.loopDelay
+	delay := g.loopDelay + g.scheduler.lightLimiter.excessDelay
+	if waiters := share.lanes[index].normal.GetItems(); len(waiters) > 0 {
+		delay += g.now - waiters[0].startTime
 	}
-	return g.loopDelay + g.now - max(waiters[0].startTime, g.overload.stallEndTime)
+	return min(delay, g.now-g.overload.stallEndTime)
 }
 
 // canAdmit reports whether a request needs no turn.

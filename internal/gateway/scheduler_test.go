@@ -56,11 +56,15 @@ type loadModel struct {
 	// requestDuration is the execution time of a request, and baseLatency the remaining round trip.
 	requestDuration, baseLatency time.Duration
 	// syncInterval, if positive, delays each result to its next multiple, at any load.
-	syncInterval     time.Duration
-	reportsSync      bool
+	syncInterval time.Duration
+	reportsSync  bool
+	// reportsExecution needs reportsSync.
+	reportsExecution bool
 	executionEndTime time.Duration
 	results          map[*harness][]modelResult
 	clients          []*loadClient
+	// runCallers, if not nil, is called in each step.
+	runCallers func(now time.Duration)
 }
 
 type modelResult struct {
@@ -118,6 +122,9 @@ func (m *loadModel) runLoad(duration time.Duration) {
 		for _, client := range m.clients {
 			client.exchangeFrames(m.gateways[0].now)
 		}
+		if m.runCallers != nil {
+			m.runCallers(m.gateways[0].now)
+		}
 		for _, h := range m.gateways {
 			h.replicas[0].status.LoggedTime = int64(1e9*time.Second + h.now)
 			h.advance(step)
@@ -136,6 +143,9 @@ func (m *loadModel) runLoad(duration time.Duration) {
 				m.executionEndTime = max(m.executionEndTime, h.now) + time.Duration(header.BatchCount)*m.requestDuration
 				syncTime := (m.executionEndTime + m.syncInterval).Truncate(m.syncInterval)
 				timing := wire.PackTiming{Sync: syncTime - m.executionEndTime + m.baseLatency/2}
+				if m.reportsExecution {
+					timing.Execution = m.executionEndTime - h.now
+				}
 				results = append(results, modelResult{syncTime + m.baseLatency, timing})
 			}
 			m.results[h] = results

@@ -72,6 +72,7 @@ func (g *Gateway) observeResult(group *batchGroup, unansweredCount int) {
 	g.scheduler.window.isExclusive = g.uplink.isExclusive.Load()
 	g.scheduler.window.drainIfDue(g.now, g.uplink.loggedTime.Load())
 	roundFraction := float64(len(group.routes)) / float64(unansweredCount)
+	g.scheduler.lightLimiter.observeTiming(g.now, primary, roundFraction)
 	g.scheduler.window.observeLightFraction(float64(group.arrivals.lightCount)/float64(requestCount), roundFraction)
 	g.scheduler.window.observeLatency(g.now, group.openTime, latency, roundFraction)
 }

@@ -93,7 +93,7 @@ func TestUrgentCallPassesOnlyUnrelatedConcurrentCalls(t *testing.T) {
 }
 
 func TestOverloadShedsLookupsFirstAndNoBulkCall(t *testing.T) {
-	const timeout = 2 * time.Second
+	const timeout = time.Second
 	h := newQueueHarness(t)
 	h.fillReducedWindow()
 	h.push("hold", Request{Priority: wire.PriorityNormal, Deadline: timeout})

@@ -9,7 +9,7 @@ type Priority uint8
 const (
 	// PriorityBulk waits until its timeout, and is not limited by a client's congestion window.
 	PriorityBulk Priority = iota
-	// PriorityNormal is shed after a quarter of its timeout, and PriorityLow after an eighth.
+	// PriorityNormal and PriorityLow are shed after GetMaxWait.
 	PriorityNormal
 	PriorityLow
 	// PriorityUrgent passes other requests and waits until its timeout. A gateway does not take it on trust, but
@@ -27,16 +27,15 @@ const (
 // IsSheddable reports whether an overload refuses a request before its timeout.
 func (p Priority) IsSheddable() bool { return p == PriorityNormal || p == PriorityLow }
 
-// GetMaxWait returns for how long a request with timeout waits in one queue during an overload.
+// GetMaxWait returns for how long a sheddable request with timeout waits in one queue during an overload. For
+// PriorityNormal that is a quarter of a timeout up to 1 s, 250 ms up to 3 s, and a quarter of the excess more beyond.
+// So three attempts of an interactive caller end within a second, and a batch job gets backpressure instead of errors.
 func (p Priority) GetMaxWait(timeout time.Duration) time.Duration {
-	switch p {
-	case PriorityNormal:
-		return timeout / 4
-	case PriorityLow:
-		return timeout / 8
-	default:
-		return timeout
+	maxWait := max(min(timeout, time.Second), timeout-2*time.Second) / 4
+	if p == PriorityLow {
+		return maxWait / 2
 	}
+	return maxWait
 }
 
 // GetPriority returns the priority of a request frame.
