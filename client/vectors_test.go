@@ -33,7 +33,7 @@ func TestProtocolVectors(t *testing.T) {
 	expected, err := json.MarshalIndent(object{
 		"format_version": wire.ClientFormatVersion,
 		"xxh3":           newHashVectors(),
-		"frames":         newFrameVectors(),
+		"frames":         append(newFrameVectors(), newOverloadFrameVectors()...),
 		"exchanges":      newExchangeVectors(t),
 		"operations":     listNames[reservation.Operation](reservation.Operation.IsValid),
 		"event_statuses": listNames[reservation.Status](func(status reservation.Status) bool {
@@ -178,6 +178,28 @@ func newFrameVectors() []object {
 		describeFrame(historyFields{newPatternID(0x10), 0x13121110, 0},
 			func(buffer []byte, fields historyFields) []byte { return wire.AppendClientHistory(buffer, fields.ID) }),
 		describeFrame(struct{}{}, func(buffer []byte, _ struct{}) []byte { return wire.AppendClientClose(buffer) }),
+	}
+}
+
+type refusalFields struct {
+	Sequence     uint64
+	Text         string
+	IsOverloaded bool
+	RetryAfter   time.Duration
+}
+
+func newOverloadFrameVectors() []object {
+	return []object{
+		describeFrame(wire.ClientRequest{Sequence: 70, LowestUnanswered: 7, Timeout: 750 * time.Millisecond,
+			Priority: wire.PriorityLow, Events: eventview.ViewEventBytes([]reservation.Event{lookupEvent})},
+			wire.AppendClientRequest),
+		describeFrame(wire.ClientReply{Sequence: 70, Status: uint8(multibatch.StatusGap), Checksum: 1 << 63,
+			QueueDelay: 300 * time.Millisecond}, wire.AppendClientReply),
+		describeFrame(refusalFields{70, wire.ErrOverloaded.Error(), true, wire.MaxOverloadRetryAfter},
+			func(buffer []byte, fields refusalFields) []byte {
+				return wire.AppendClientRefusal(buffer, fields.Sequence,
+					&wire.Refusal{Text: fields.Text, IsOverloaded: fields.IsOverloaded, RetryAfter: fields.RetryAfter})
+			}),
 	}
 }
 

@@ -114,6 +114,13 @@ const expectedFields: Record<string, (fields: Fields) => object> = {
     results: getBytes(fields.Results),
     queueDelayMs: getNumber(fields.QueueDelayMicroseconds) / 1000,
   }),
+  refusal: (fields) => ({
+    isForbidden: false,
+    isOverloaded: fields.IsOverloaded,
+    sequence: getNumber(fields.Sequence),
+    retryAfterMs: getNumber(fields.RetryAfterMicroseconds) / 1000,
+    text: fields.Text,
+  }),
   error: (fields) => ({ code: fields.Code, text: fields.Text }),
   pong: (fields) => ({
     outageMs: getNumber(fields.PrimaryOutageMicroseconds) / 1000,

@@ -38,6 +38,12 @@ func (c *QueuedCall[T]) getMaxWait() time.Duration {
 	return c.Request.Priority.GetMaxWait(c.Request.Deadline - c.startTime)
 }
 
+// isAboutToExpire reports whether a sheddable call has less time left than it may wait at an overloaded gateway.
+func (c *QueuedCall[T]) isAboutToExpire(now time.Duration) bool {
+	maxWait := c.getMaxWait()
+	return maxWait != NoDeadline && c.Request.Deadline-now < maxWait
+}
+
 // Queue holds the calls of one client until its Session has room for them. It lets urgent calls go first, and sheds
 // the others in an overload. It may outlive a Session. The zero value is an empty queue.
 type Queue[T any] struct {
@@ -165,6 +171,8 @@ func (q *Queue[T]) Pop(now time.Duration, s *Session) (call QueuedCall[T], isFou
 			}
 			if now >= cmp.Or(call.Request.Deadline, NoDeadline) {
 				call.Err = ErrDeadline
+			} else if now < s.congestion.overloadEndTime && call.isAboutToExpire(now) {
+				call.Err = shedRefusal
 			}
 		default:
 			return QueuedCall[T]{}, false

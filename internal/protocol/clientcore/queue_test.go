@@ -111,6 +111,16 @@ func TestOverloadShedsLookupsFirstAndNoBulkCall(t *testing.T) {
 	}
 }
 
+func TestOverloadSendsNoCallThatIsAboutToExpire(t *testing.T) {
+	h := newQueueHarness(t)
+	h.fillReducedWindow()
+	h.push("a", Request{Priority: wire.PriorityNormal, Deadline: 100 * time.Millisecond})
+	h.push("b", Request{Priority: wire.PriorityNormal, Deadline: 200 * time.Millisecond})
+	h.now = 90 * time.Millisecond
+	h.replyWithQueueDelay(3, maxQueueDelay)
+	h.expectCalls("a:shed b")
+}
+
 func TestCallsWaitThroughAStallUntilTheirOwnDeadlines(t *testing.T) {
 	h := newQueueHarness(t)
 	h.submit(wire.ClientMaxInFlight, 0)
