@@ -151,7 +151,8 @@ func TestQueuedSubmissionEndsWithItsCaller(t *testing.T) {
 	h.advance(2 * minStallDuration)
 	isClosed, errorsByName := false, map[string]error{}
 	for name, sender := range map[string]Sender{
-		"timeout": {Timeout: 100 * time.Millisecond}, "closed": {IsWithdrawn: func() bool { return isClosed }}, "open": {},
+		"timeout": {Timeout: 100 * time.Millisecond}, "closed": {IsWithdrawn: func() bool { return isClosed }},
+		"open": {},
 	} {
 		sender.Priority, errorsByName[name] = wire.PriorityNormal, errors.ErrUnsupported
 		batch := multibatch.NewKeyedBatch("", name, eventview.ViewEventBytes([]reservation.Event{holdEvent}))
