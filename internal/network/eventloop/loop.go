@@ -181,6 +181,9 @@ func NewLoop(options LoopOptions) (*Loop, error) {
 	return loop, nil
 }
 
+// SetCoalescingInterval replaces LoopOptions.CoalescingInterval.
+func (l *Loop) SetCoalescingInterval(interval time.Duration) { l.poller.coalescingInterval = interval }
+
 // SetIterationHook sets the function that runs once per iteration.
 func (l *Loop) SetIterationHook(hook IterationHook) { l.hook = hook }
 

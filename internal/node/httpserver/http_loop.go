@@ -22,6 +22,11 @@ const (
 	minLoopConnectionCount = 16
 	// maxOrderedHandshakeWait is below the shortest usual timeout of a caller.
 	maxOrderedHandshakeWait = 100 * time.Millisecond
+	// A loop's coalescing interval is Options.CoalescingInterval per coalescedConnectionCount connections, and at most
+	// maxCoalescingFactor times that. A caller awaits each response, so a long interval would limit the rate of a few
+	// connections (journal/10060-http-on-loops.md).
+	coalescedConnectionCount = 64
+	maxCoalescingFactor      = 5
 	// minBacklogDelay is the age of its input from which a loop lowers the pacing rate.
 	minBacklogDelay = 8 * time.Millisecond
 )
@@ -47,6 +52,8 @@ func (l *httpLoop) finishIteration(time.Duration) time.Duration {
 	}
 	clear(l.submissions)
 	l.submissions = l.submissions[:0]
+	count := time.Duration(min(len(l.connections), maxCoalescingFactor*coalescedConnectionCount))
+	l.SetCoalescingInterval(l.server.loops.coalescingInterval * count / coalescedConnectionCount)
 	if l.GetDelays().Input >= minBacklogDelay {
 		l.server.pacer.reportBacklog()
 	}
@@ -80,7 +87,7 @@ func (g *loopGroup) selectLoop(server *Server) (*httpLoop, error) {
 		}
 	}
 	transport, err := eventloop.NewLoop(eventloop.LoopOptions{
-		CoalescingInterval: g.coalescingInterval, MaxOrderedHandshakeWait: maxOrderedHandshakeWait, ParksWhenIdle: true,
+		MaxOrderedHandshakeWait: maxOrderedHandshakeWait, ParksWhenIdle: true,
 	})
 	if err != nil {
 		return nil, err
