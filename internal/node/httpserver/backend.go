@@ -62,15 +62,11 @@ func awaitReplyWithinRate(ctx context.Context, backend Backend, batch multibatch
 		deadline, isSet := ctx.Deadline()
 		sender.MayBorrowRate = batch.Kind == multibatch.KindQuery && request != nil && request.hasReply.Load() &&
 			isSet && time.Until(deadline) < minQueryWaitTimeout
-		var refusalTime time.Duration
-		if request != nil && request.isDroppable.Load() {
-			refusalTime = request.refusalTime
-			if err := request.checkCallerWaits(batch.Kind); err != nil {
-				return multibatch.Reply{}, err
-			}
-		}
 		submission := pendingSubmission{backend: backend, sender: sender, batch: batch}
-		reply, err := awaitReply(ctx, request, submission, refusalTime)
+		if err := request.applyOverloadRules(&submission); err != nil {
+			return multibatch.Reply{}, err
+		}
+		reply, err := awaitReply(ctx, request, &submission)
 		if err == nil && request != nil {
 			request.hasReply.Store(true)
 			if batch.Kind != multibatch.KindQuery && !batch.IsKeyLookup {

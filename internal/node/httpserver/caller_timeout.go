@@ -2,6 +2,7 @@ package httpserver
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -12,6 +13,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/network/eventloop"
 	"github.com/palomar-seats/packlog/internal/node/httpjson"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 const (
@@ -73,16 +75,42 @@ func (s *loopStream) isAbandoned() bool {
 	return s.isClosed || s.hasInputEnded && eventloop.ReadClock()-s.inputTime >= maxHalfClosedWait
 }
 
-// checkCallerWaits precedes a batch of a request that isDroppable. A read that has begun continues after a half-close.
-func (r *requestContext) checkCallerWaits(kind multibatch.Kind) error {
-	switch {
-	case r.refusalTime != 0 && eventloop.ReadClock() >= r.refusalTime:
-		return fmt.Errorf("%w: %w", gateway.ErrNotAccepted, httpjson.ErrCallerTimeout)
-	case r.connection.server.pacer != nil && (kind != multibatch.KindQuery || !r.hasReply.Load()) &&
-		r.connection.stream.isAbandoned():
-		return errCallerClosed
+// applyOverloadRules tells the gateway how long submission may wait. It fails if the caller waits no longer. A read
+// that has begun continues after a half-close. r may be nil.
+func (r *requestContext) applyOverloadRules(submission *pendingSubmission) error {
+	if r == nil || r.requiresCaller {
+		return nil
+	}
+	sender, isQuery, isFirst := &submission.sender, submission.batch.Kind == multibatch.KindQuery, !r.hasReply.Load()
+	if isFirst {
+		if sender.Priority = wire.PriorityNormal; isQuery && (!r.isWrite || r.isLookup) {
+			sender.Priority = wire.PriorityLow
+		}
+	}
+	if !r.isDroppable.Load() {
+		return nil
+	}
+	if stream := &r.connection.stream; r.connection.server.pacer != nil && (isFirst || !isQuery) {
+		if sender.IsWithdrawn = stream.isAbandonedFunc; stream.isAbandoned() {
+			return errCallerClosed
+		}
+	}
+	if r.refusalTime != 0 {
+		// The gateway's refusal proves that the batch is not applied, so it should come first.
+		remainingTime := r.refusalTime - eventloop.ReadClock()
+		sender.Timeout = remainingTime - min(remainingTime/timeoutMarginDivisor, maxTimeoutMargin)
+		if submission.refusalTime = r.refusalTime; remainingTime <= 0 {
+			return fmt.Errorf("%w: %w", gateway.ErrNotAccepted, httpjson.ErrCallerTimeout)
+		}
 	}
 	return nil
+}
+
+// MarkAsLookup gives the POST request with ctx the priority of a GET request, because it has no write.
+func MarkAsLookup(ctx context.Context) {
+	if request := getRequestContext(ctx); request != nil {
+		request.isLookup = true
+	}
 }
 
 // EnableDropping implements httpjson.Exchange.

@@ -216,6 +216,9 @@ func (c *httpConnection) beginRequest() bool {
 
 // startRequest parses the request, and starts its handler. With a refusal, that is the response.
 func (c *httpConnection) startRequest(refusal error) {
+	if refusal == nil {
+		c.loop.startedCount++
+	}
 	s := &c.stream
 	s.mutex.Lock()
 	head := string(s.input[:c.exchange.headSize])

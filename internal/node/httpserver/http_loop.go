@@ -27,8 +27,9 @@ const (
 	// connections (journal/10060-http-on-loops.md).
 	coalescedConnectionCount = 64
 	maxCoalescingFactor      = 5
-	// minBacklogDelay is the age of its input from which a loop lowers the pacing rate.
-	minBacklogDelay = 8 * time.Millisecond
+	// minBacklogCount requests in one iteration lower the pacing rate. The age of the input would also do so on a
+	// contended machine.
+	minBacklogCount = 200
 )
 
 // httpLoop serves connections on one thread. Except for connectionCount and Post, it belongs to that thread.
@@ -41,6 +42,8 @@ type httpLoop struct {
 	idleCoroutines []*coroutine
 	// submissions reach their backends together at the end of the iteration, so that they share a wake-up and a pack.
 	submissions []pendingSubmission
+	// startedCount counts the requests that have got a turn in this iteration.
+	startedCount int
 	// isStopping makes each coroutine that waits for a reply leave the loop.
 	isStopping bool
 }
@@ -54,9 +57,10 @@ func (l *httpLoop) finishIteration(time.Duration) time.Duration {
 	l.submissions = l.submissions[:0]
 	count := time.Duration(min(len(l.connections), maxCoalescingFactor*coalescedConnectionCount))
 	l.SetCoalescingInterval(l.server.loops.coalescingInterval * count / coalescedConnectionCount)
-	if l.GetDelays().Input >= minBacklogDelay {
+	if l.startedCount >= minBacklogCount {
 		l.server.pacer.reportBacklog()
 	}
+	l.startedCount = 0
 	return eventloop.NoDeadline
 }
 

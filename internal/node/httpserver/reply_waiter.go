@@ -3,6 +3,7 @@ package httpserver
 import (
 	"cmp"
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/gateway"
@@ -42,7 +43,7 @@ func newReplyWaiter(loop *httpLoop) *replyWaiter {
 // awaitOnLoop submits a batch, and reports whether its completion has arrived. It gives up at endTime, and when the
 // server stops.
 func (c *httpConnection) awaitOnLoop(
-	submission pendingSubmission, endTime time.Duration,
+	submission *pendingSubmission, endTime time.Duration,
 ) (completions <-chan completion, isComplete bool) {
 	running, loop := c.stream.coroutine, c.loop
 	waiter := running.waiter
@@ -50,7 +51,7 @@ func (c *httpConnection) awaitOnLoop(
 		waiter = newReplyWaiter(loop)
 	}
 	running.waiter, waiter.connection, waiter.isComplete, submission.complete = nil, c, false, waiter.complete
-	loop.submissions = append(loop.submissions, submission)
+	loop.submissions = append(loop.submissions, *submission)
 	for !waiter.isComplete && loop.GetTime() < endTime && !loop.isStopping {
 		running.awaitEvent(endTime)
 	}
@@ -60,11 +61,8 @@ func (c *httpConnection) awaitOnLoop(
 	return waiter.completions, waiter.isComplete
 }
 
-// awaitReply submits batch. refusalTime is that of the exchange, or 0 to wait regardless of the caller's timeout.
-func awaitReply(
-	ctx context.Context, request *requestContext, submission pendingSubmission, refusalTime time.Duration,
-) (multibatch.Reply, error) {
-	refusalTime = cmp.Or(refusalTime, eventloop.NoDeadline)
+func awaitReply(ctx context.Context, request *requestContext, submission *pendingSubmission) (multibatch.Reply, error) {
+	refusalTime := cmp.Or(submission.refusalTime, eventloop.NoDeadline)
 	var completions <-chan completion
 	if request != nil && request.isOnLoop.Load() {
 		deadline, _ := ctx.Deadline()
@@ -82,6 +80,10 @@ func awaitReply(
 	} else {
 		channel := make(chan completion, 1)
 		completions = channel
+		var hasReturned atomic.Bool // The caller then treats the outcome as unknown.
+		defer hasReturned.Store(true)
+		isAbandoned := submission.sender.IsWithdrawn
+		submission.sender.IsWithdrawn = func() bool { return hasReturned.Load() || isAbandoned != nil && isAbandoned() }
 		submission.backend.Submit(submission.sender, submission.batch,
 			func(reply multibatch.Reply, err error) { channel <- completion{reply, err} })
 	}
@@ -125,4 +127,6 @@ type pendingSubmission struct {
 	sender   gateway.Sender
 	batch    multibatch.Batch
 	complete func(multibatch.Reply, error)
+	// refusalTime is that of the exchange, or 0 to wait regardless of the caller's timeout.
+	refusalTime time.Duration
 }

@@ -31,8 +31,8 @@ type requestContext struct {
 	isDroppable, isOver atomic.Bool
 	// isOnLoop is true while the handler runs as a coroutine. No other goroutine has the context then.
 	isOnLoop atomic.Bool
-	// requiresCaller is set by RequireConnectedCaller.
-	requiresCaller bool
+	// These are set by RequireConnectedCaller and MarkAsLookup.
+	requiresCaller, isLookup bool
 
 	mutex                 sync.Mutex
 	observed              context.Context // It is nil until the first call of Done or Err.

@@ -107,6 +107,8 @@ func (h *handler) execute(
 		if key, err = httpjson.ParseIdempotencyKey(request.Header); err != nil {
 			return nil, err
 		}
+	} else {
+		httpserver.MarkAsLookup(ctx)
 	}
 	alternatives, err := jsonapi.ExpandAlternatives(events)
 	if err != nil {
