@@ -40,6 +40,7 @@ type tlsHandshake struct {
 	isInputEnd       bool
 	unreadRecordSize int // the rest of the record that is being read
 	output           []byte
+	sentSize         int // of output
 
 	state   tls.ConnectionState
 	records recordLayer
@@ -69,10 +70,13 @@ func (h *tlsHandshake) runStep() {
 		})
 	}
 	h.priority = priorityResuming
-	sentCount := len(h.output)
 	_, isSuspended := h.resume()
-	if len(h.output) > sentCount {
-		h.session.queueCiphertext(h.output[sentCount:])
+	if output := h.output[h.sentSize:]; len(output) > 0 {
+		isFirstFlight := h.sentSize == 0 && isSuspended
+		if h.sentSize = len(h.output); isFirstFlight {
+			output = h.withholdLastByte(output)
+		}
+		h.session.queueCiphertext(output)
 		h.session.conn.Flush()
 	}
 	if !isSuspended {

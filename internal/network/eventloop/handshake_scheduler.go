@@ -36,6 +36,9 @@ type handshakeScheduler struct {
 	queuedCount int
 	// budgetTime is the time up to which the handshakes have used their share.
 	budgetTime time.Duration
+	// group has the handshakes that GroupHandshakes delays.
+	group                          []*tlsHandshake
+	groupInterval, groupingEndTime time.Duration
 	// maxOrderedWait is LoopOptions.MaxOrderedHandshakeWait.
 	maxOrderedWait time.Duration
 }
@@ -73,7 +76,7 @@ func (s *handshakeScheduler) takeNextHandshake(now time.Duration) *tlsHandshake 
 // budget, and only that one may start a background handshake (journal/292-handshakes-on-the-loop.md).
 func (l *Loop) runHandshakes() {
 	s := &l.handshakes
-	if s.queuedCount == 0 {
+	if s.getNextStepTime(l.now) > l.now {
 		s.budgetTime = l.now
 		return
 	}
@@ -82,7 +85,8 @@ func (l *Loop) runHandshakes() {
 		s.budgetTime = min(s.budgetTime, l.now)
 		s.runNextStep()
 	}
-	for s.budgetTime < l.now && s.queuedCount > s.queues[priorityBackground].Len() {
+	for s.budgetTime < l.now && s.queuedCount > s.queues[priorityBackground].Len() &&
+		s.getNextStepTime(l.now) <= l.now {
 		s.runNextStep()
 	}
 }

@@ -256,9 +256,8 @@ func (l *Loop) runUntilStop() error {
 		l.closeQueue.drain((*Conn).reportClose)
 		deadline = min(l.runHook(), l.releaseDelayedWrites())
 		l.flushConnections()
-		if l.handshakes.queuedCount > 0 {
-			deadline = l.now // A step may call handlers, after which the hook must run.
-		}
+		// A step may call handlers, after which the hook must run.
+		deadline = min(deadline, l.handshakes.getNextStepTime(l.now))
 		l.runHandshakes()
 		deadline = min(deadline, l.timers.getNextDeadline(), l.inputTimers.getNextDeadline())
 	}

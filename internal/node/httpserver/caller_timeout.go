@@ -35,6 +35,8 @@ var (
 		"the node could not start the request within the caller's timeout")
 	errAbandoned = httpjson.NewError(http.StatusServiceUnavailable, "overloaded",
 		"the caller has closed the connection while the request was waiting")
+	errCollapsed = httpjson.NewError(http.StatusServiceUnavailable, "overloaded",
+		"most new connections of this credential time out; keep the connection open and repeat the request")
 	errCallerClosed = fmt.Errorf("%w: the caller has closed the connection", gateway.ErrNotAccepted)
 )
 
@@ -72,7 +74,11 @@ func findRefusalDelay(head []byte) (delay time.Duration, exists bool) {
 func (s *loopStream) isAbandoned() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.isClosed || s.hasInputEnded && eventloop.ReadClock()-s.inputTime >= maxHalfClosedWait
+	if s.isClosed || !s.hasInputEnded {
+		return s.isClosed
+	}
+	now := eventloop.ReadClock()
+	return now-s.inputTime >= s.owner.server.collapse.getHalfClosedWait(now)
 }
 
 // applyOverloadRules tells the gateway how long submission may wait. It fails if the caller waits no longer. A read

@@ -21,6 +21,9 @@ type exchange struct {
 	// refusalTime is the eventloop.ReadClock time by which the caller's timeout needs a response, or 0.
 	refusalTime time.Duration
 
+	// mayBeStale marks a request before httpConnection.staleEndTime that is not urgent.
+	mayBeStale bool
+
 	// isPersistent says that the connection can carry another request.
 	isPersistent               bool
 	hasUnreadInput, isHijacked bool
@@ -44,6 +47,9 @@ func (c *httpConnection) prepareExchange(head string, refusal error) error {
 	c.exchange.parsed, c.exchange.refusal = parsed, refusal
 	if values := parsed.request.Header[timeoutHeader]; values != nil && refusal == nil {
 		c.exchange.refusal = c.applyCallerTimeout(values)
+	}
+	if c.exchange.mayBeStale && c.exchange.refusal == nil && c.isStale() {
+		c.exchange.refusal = errCollapsed
 	}
 	return validateRequest(&parsed.request)
 }

@@ -51,6 +51,10 @@ type httpConnection struct {
 
 	state    connectionState
 	isClosed bool
+	// isNew is true until a handler has answered. isAbandoned says that the caller has closed during a request.
+	isNew, isAbandoned bool
+	// Until staleEndTime, the requests of a connection that has opened during a collapse may be refused.
+	staleEndTime time.Duration
 	// isHijackEnded says that the handler has closed the hijacked connection.
 	isHijackEnded bool
 	// arrivalTime is an eventloop.ReadClock time at or after which the current request has arrived. Between two
@@ -110,6 +114,11 @@ func (c *httpConnection) attachConn(conn *eventloop.Conn) eventloop.Handler {
 func (c *httpConnection) HandleOpen(conn *eventloop.Conn) {
 	if state, hasTLS := conn.GetTLSState(); hasTLS {
 		c.tlsState, c.arrivalTime = &state, 0 // No request has waited in the listen backlog.
+		now := c.loop.GetTime()
+		if c.server.collapse.countOpenedConnection(now); now < c.server.collapse.getEndTime() {
+			c.staleEndTime = now + staleRequestDuration
+		}
+		c.isNew = true
 	}
 }
 
@@ -127,6 +136,7 @@ func (c *httpConnection) HandleData(_ *eventloop.Conn, data []byte) int {
 
 // HandleInputEnd implements eventloop.InputEndHandler.
 func (c *httpConnection) HandleInputEnd(*eventloop.Conn) {
+	c.isAbandoned = c.isAbandoned || c.state == stateAwaitingTurn || c.state == stateServing
 	c.stream.applyChange(func() { c.stream.hasInputEnded = true })
 	c.advance()
 }
@@ -157,7 +167,7 @@ func (c *httpConnection) advance() {
 	}
 	for c.state <= stateReadingHead && c.conn.IsOpen() && c.beginRequest() {
 	}
-	switch {
+	switch c.countAbandonment(); {
 	case c.state == stateServing && c.isHijackEnded && !c.conn.IsWriteBlocked():
 		c.conn.Close()
 	case c.state == stateServing || c.state == stateReleased:
@@ -275,6 +285,7 @@ func (c *httpConnection) finishRequest() {
 		return
 	}
 	c.returnChunkInput()
+	c.isNew = c.isNew && (finished.refusal != nil || c.isAbandoned)
 	if c.server.reusesRequests && finished.isPersistent {
 		finished.parsed.releaseRequest()
 	}

@@ -128,7 +128,7 @@ func (p *requestPacer) enqueueRequest(
 	share.weight, connection.startTime = int64(principal.GetPolicy().GetWeight()), now
 	class := classWrite
 	switch {
-	case !isRead(start) && p.isUrgent != nil && p.isUrgent(start):
+	case p.isUrgentRequest(start):
 		class = classUrgent
 	case isLight:
 		class = classLight
@@ -138,6 +138,10 @@ func (p *requestPacer) enqueueRequest(
 	share.queues[class].Push(connection)
 	share.waiterCount++
 	return true
+}
+
+func (p *requestPacer) isUrgentRequest(start []byte) bool {
+	return !isRead(start) && p.isUrgent != nil && p.isUrgent(start)
 }
 
 func (p *requestPacer) getShare(principal *credentials.Principal) *pacerShare {

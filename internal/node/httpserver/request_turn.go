@@ -3,6 +3,7 @@ package httpserver
 import (
 	"bytes"
 	"cmp"
+	"time"
 
 	"github.com/palomar-seats/packlog/internal/network/eventloop"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
@@ -18,8 +19,15 @@ func (c *httpConnection) requestTurn(input []byte) {
 		c.startRequest(nil)
 		return
 	}
+	c.isAbandoned = c.conn.HasPeerClosed()
 	if c.isWaitingInVain() {
 		c.startRequest(errAbandoned)
+		return
+	}
+	start := input[:min(len(input), readBufferSize)]
+	if c.loop.GetTime() < c.staleEndTime { // The handshakes have paced these requests.
+		c.exchange.mayBeStale = !pacer.isUrgentRequest(start)
+		c.startRequest(nil)
 		return
 	}
 	principal := &anonymousPrincipal
@@ -29,7 +37,7 @@ func (c *httpConnection) requestTurn(input []byte) {
 	if c.pacing == nil {
 		c.pacing = c.newPacedConnection()
 	}
-	if !pacer.enqueueRequest(c.pacing, principal, input[:min(len(input), readBufferSize)]) {
+	if !pacer.enqueueRequest(c.pacing, principal, start) {
 		c.startRequest(nil)
 		return
 	}
@@ -52,13 +60,17 @@ func (c *httpConnection) newPacedConnection() *pacedConnection {
 }
 
 func (c *httpConnection) isWaitingInVain() bool {
-	return c.conn.HasPeerClosed() && c.loop.GetTime()-c.arrivalTime >= maxHalfClosedWait
+	return c.conn.HasPeerClosed() && c.loop.GetTime() >= c.getDropTime()
+}
+
+func (c *httpConnection) getDropTime() time.Duration {
+	return c.arrivalTime + c.server.collapse.getHalfClosedWait(c.loop.GetTime())
 }
 
 // checkWaitingRequest refuses the request if its caller waits no longer, and reports whether it did.
 func (c *httpConnection) checkWaitingRequest() (isRefused bool) {
 	dueTime, refusal := cmp.Or(c.exchange.refusalTime, eventloop.NoDeadline), errTimeoutTooShort
-	if dropTime := c.arrivalTime + maxHalfClosedWait; c.conn.HasPeerClosed() && dropTime < dueTime {
+	if dropTime := c.getDropTime(); c.conn.HasPeerClosed() && dropTime < dueTime {
 		dueTime, refusal = dropTime, errAbandoned
 	}
 	if c.loop.GetTime() < dueTime {

@@ -1,0 +1,45 @@
+package eventloop
+
+import "time"
+
+// GroupHandshakes makes the accepted handshakes that compute before endTime complete together, at the multiples of
+// interval. The last byte of the server's flight waits, so a client has done its computations by then.
+func (l *Loop) GroupHandshakes(interval, endTime time.Duration) {
+	l.handshakes.groupInterval, l.handshakes.groupingEndTime = interval, endTime
+}
+
+// getNextStepTime returns NoDeadline without a queued handshake.
+func (s *handshakeScheduler) getNextStepTime(now time.Duration) time.Duration {
+	switch {
+	case s.queuedCount == 0:
+		return NoDeadline
+	case now >= s.groupingEndTime || s.queues[priorityResuming].Len()+s.queues[priorityDialing].Len() > 0:
+		return now
+	}
+	return max(now, min(now.Truncate(s.groupInterval)+s.groupInterval/2, s.groupingEndTime))
+}
+
+// withholdLastByte returns the part of output, which ends the server's flight, that is sent at once.
+func (h *tlsHandshake) withholdLastByte(output []byte) []byte {
+	conn := h.session.conn
+	s := &conn.loop.handshakes
+	if h.isClient || conn.loop.now >= s.groupingEndTime {
+		return output
+	}
+	if len(s.group) == 0 {
+		conn.loop.timers.addTimer(conn.loop.now.Truncate(s.groupInterval)+s.groupInterval, s.releaseGroup)
+	}
+	s.group, h.sentSize = append(s.group, h), h.sentSize-1
+	return output[:len(output)-1]
+}
+
+func (s *handshakeScheduler) releaseGroup() {
+	for _, h := range s.group {
+		if conn := h.session.conn; conn.state == stateHandshaking {
+			h.session.queueCiphertext(h.output[h.sentSize:])
+			h.sentSize = len(h.output)
+			conn.Flush()
+		}
+	}
+	s.group = nil
+}
