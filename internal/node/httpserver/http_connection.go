@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/palomar-seats/packlog/internal/network/eventloop"
+	"github.com/palomar-seats/packlog/internal/platform/prefetch"
 )
 
 const (
@@ -109,6 +110,15 @@ func (c *httpConnection) attachConn(conn *eventloop.Conn) eventloop.Handler {
 	c.setDueTime(c.loop.GetTime() + readHeaderTimeout)
 	return c
 }
+
+// Prefetch implements eventloop.Prefetcher.
+func (c *httpConnection) Prefetch() {
+	prefetch.LoadValue(c.socket)
+	prefetch.LoadValue(c.pacing)
+}
+
+// PrefetchIndirect implements eventloop.IndirectPrefetcher.
+func (c *httpConnection) PrefetchIndirect() { prefetch.LoadValue(c.socket.bearer.Load()) }
 
 // HandleOpen implements eventloop.Handler.
 func (c *httpConnection) HandleOpen(conn *eventloop.Conn) {
