@@ -22,6 +22,9 @@ func takeSignal(signal *atomic.Bool) bool { return signal.Load() && signal.Swap(
 // TakeClientDelaySignal reports whether a loop has delayed a client since the last call. It is safe for concurrent use.
 func (u *Uplink) TakeClientDelaySignal() bool { return takeSignal(&u.handlers.hasDelayedClient) }
 
+// ReportHandshakeOverload counts the HTTP server's TLS handshakes as congestion. It is safe for concurrent use.
+func (u *Uplink) ReportHandshakeOverload() { u.handlers.hasLongWait.Store(true) }
+
 // AddHandlerUsage counts HTTP requests, and their waits before the handler. It is safe for concurrent use.
 func (u *Uplink) AddHandlerUsage(credentialName string, requestCount int, totalWait time.Duration) {
 	if totalWait >= time.Duration(requestCount)*minCongestionWait {

@@ -2,8 +2,9 @@ package eventloop
 
 import "time"
 
-// GroupHandshakes makes the accepted handshakes that compute before endTime complete together, at the multiples of
-// interval. The last byte of the server's flight waits, so a client has done its computations by then.
+// GroupHandshakes makes accepted handshakes complete together, at the multiples of interval, until endTime. They start
+// only in the second half of an interval, so that the first half belongs to the requests of the last group. Only the
+// last byte of the server's flight waits, so a client has done its computations by then.
 func (l *Loop) GroupHandshakes(interval, endTime time.Duration) {
 	l.handshakes.groupInterval, l.handshakes.groupingEndTime = interval, endTime
 }

@@ -35,7 +35,8 @@ type handshakeScheduler struct {
 	queues      [priorityCount]list.List
 	queuedCount int
 	// budgetTime is the time up to which the handshakes have used their share.
-	budgetTime time.Duration
+	budgetTime    time.Duration
+	totalDuration time.Duration
 	// group has the handshakes that GroupHandshakes delays.
 	group                          []*tlsHandshake
 	groupInterval, groupingEndTime time.Duration
@@ -94,5 +95,13 @@ func (l *Loop) runHandshakes() {
 func (s *handshakeScheduler) runNextStep() {
 	startTime := ReadClock()
 	s.takeNextHandshake(startTime).runStep()
-	s.budgetTime += handshakeShareDivisor * min(ReadClock()-startTime, maxHandshakeBudget)
+	duration := min(ReadClock()-startTime, maxHandshakeBudget)
+	s.budgetTime += handshakeShareDivisor * duration
+	s.totalDuration += duration
+}
+
+// TakeHandshakeDuration returns the time for which handshakes have computed since the last call.
+func (l *Loop) TakeHandshakeDuration() (duration time.Duration) {
+	duration, l.handshakes.totalDuration = l.handshakes.totalDuration, 0
+	return duration
 }

@@ -56,7 +56,10 @@ func (s *ClusterStatus) checkGateway(id config.NodeID, status *NodeStatus) {
 	if probe := status.Probe; probe != nil && probe.HasProgress && probe.Error != "" {
 		s.addProblem("%s is overloaded: it receives results, but a test write failed: %s", id, probe.Error)
 	}
-	if status.Gateway.IsOverloaded {
+	if status.Gateway.IsOverloaded && status.HTTP.HasHandshakeOverload {
+		s.addProblem("%s is overloaded by the TLS handshakes of HTTP callers. They should keep their connections, "+
+			"and send Packlog-Timeout-Ms.", id)
+	} else if status.Gateway.IsOverloaded {
 		var loads []string
 		for _, load := range status.Gateway.HeaviestCredentials {
 			loads = append(loads, fmt.Sprintf("%s %.0f%%", load.Name, 100*load.CostFraction))

@@ -11,6 +11,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
+	"github.com/palomar-seats/packlog/internal/node/metrics"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
@@ -47,8 +48,9 @@ type NodeStatus struct {
 	// IsStopping is true during a graceful shutdown.
 	IsStopping bool `json:"is_stopping"`
 	// Gateway describes the standalone or embedded gateway.
-	Gateway         gateway.Statistics `json:"gateway"`
-	ConnectionPools []ConnectionPool   `json:"connection_pools"`
+	Gateway         gateway.Statistics     `json:"gateway"`
+	ConnectionPools []ConnectionPool       `json:"connection_pools"`
+	HTTP            metrics.HTTPStatistics `json:"http,omitzero"`
 	// GatewayHistoryID is the latest history that this gateway has served, or zero.
 	GatewayHistoryID wire.HistoryID `json:"gateway_history_id,omitzero"`
 	// Probe is nil if the caller asked for none, or if the node is not ready for another reason.

@@ -1,7 +1,6 @@
 package httpserver
 
 import (
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,14 +11,15 @@ import (
 // completes handshakes in groups, which reach beyond the oldest calls, and refuses their first requests at once, which
 // empties the caller's queue (journal/10061-http-collapse.md).
 const (
-	// A collapse begins once minAbandonedCount new connections, and half of all, are abandoned within collapseWindow. It
-	// ends collapseWindow after that has last been true.
+	// A collapse begins once minAbandonedCount new connections, and half of all, are abandoned within collapseWindow.
+	// It ends collapseWindow after that has last been true.
 	minAbandonedCount = 32
 	collapseWindow    = 500 * time.Millisecond
+	// handshakeGroupInterval is below the shortest usual timeout of a caller.
+	handshakeGroupInterval = 200 * time.Millisecond
+	// staleRequestDuration is the time after its handshake in which a connection gets refusals.
+	staleRequestDuration = 100 * time.Millisecond
 )
-
-var handshakeGroupInterval, _ = time.ParseDuration(os.Getenv("GROUP"))
-var staleRequestDuration, _ = time.ParseDuration(os.Getenv("REFUSE"))
 
 // collapseDetector is safe for concurrent use. Its times are those of eventloop.ReadClock.
 type collapseDetector struct {
@@ -75,6 +75,17 @@ func (d *collapseDetector) getHalfClosedWait(now time.Duration) time.Duration {
 		return 0
 	}
 	return maxHalfClosedWait
+}
+
+func (c *httpConnection) hasUnansweredRequest() bool {
+	return c.state == stateAwaitingTurn || c.state == stateServing && c.socket.phase.Load() != phaseAnswered
+}
+
+func (c *httpConnection) markAbandoned() {
+	if !c.isAbandoned {
+		c.isAbandoned = true
+		c.server.counters.abandonedCount.Add(1)
+	}
 }
 
 // countAbandonment counts only authenticated callers, so that no other can cause refusals.

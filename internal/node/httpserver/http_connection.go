@@ -129,6 +129,7 @@ func (c *httpConnection) HandleOpen(conn *eventloop.Conn) {
 			c.staleEndTime = now + staleRequestDuration
 		}
 		c.isNew = true
+		c.server.counters.handshakeCount.Add(1)
 	}
 }
 
@@ -146,7 +147,9 @@ func (c *httpConnection) HandleData(_ *eventloop.Conn, data []byte) int {
 
 // HandleInputEnd implements eventloop.InputEndHandler.
 func (c *httpConnection) HandleInputEnd(*eventloop.Conn) {
-	c.isAbandoned = c.isAbandoned || c.state == stateAwaitingTurn || c.state == stateServing
+	if c.hasUnansweredRequest() {
+		c.markAbandoned()
+	}
 	c.stream.applyChange(func() { c.stream.hasInputEnded = true })
 	c.advance()
 }
@@ -165,7 +168,9 @@ func (c *httpConnection) HandleClose(_ *eventloop.Conn, reason error) {
 	if c.server.adoptOptions.TLS != nil && c.tlsState == nil {
 		c.server.logger.Debug("TLS handshake failed", "address", c.remoteAddress, "error", reason)
 	}
-	c.isClosed = true
+	if c.isClosed = true; c.hasUnansweredRequest() {
+		c.markAbandoned()
+	}
 	c.stream.applyChange(func() { c.stream.isClosed = true })
 	c.advance()
 }

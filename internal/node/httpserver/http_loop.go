@@ -44,11 +44,12 @@ type httpLoop struct {
 	submissions []pendingSubmission
 	// startedCount counts the requests that have got a turn in this iteration.
 	startedCount int
+	reportTime   time.Duration
 	// isStopping makes each coroutine that waits for a reply leave the loop.
 	isStopping bool
 }
 
-func (l *httpLoop) finishIteration(time.Duration) time.Duration {
+func (l *httpLoop) finishIteration(now time.Duration) time.Duration {
 	for index := range l.submissions {
 		pending := &l.submissions[index]
 		pending.backend.Submit(pending.sender, pending.batch, pending.complete)
@@ -64,9 +65,13 @@ func (l *httpLoop) finishIteration(time.Duration) time.Duration {
 		l.server.pacer.reportBacklog()
 	}
 	l.startedCount = 0
-	if handshakeGroupInterval > 0 {
-		l.GroupHandshakes(handshakeGroupInterval, l.server.collapse.getEndTime())
+	l.reportHandshakeLoad(now)
+	count := time.Duration(min(len(l.connections), maxCoalescingFactor*coalescedConnectionCount))
+	collapseEndTime := l.server.collapse.getEndTime()
+	if l.GroupHandshakes(handshakeGroupInterval, collapseEndTime); now < collapseEndTime {
+		count = 0 // The callers have almost no time left.
 	}
+	l.SetCoalescingInterval(l.server.loops.coalescingInterval * count / coalescedConnectionCount)
 	return eventloop.NoDeadline
 }
 

@@ -42,6 +42,7 @@ const (
 type LoadObserver interface {
 	TakeClientDelaySignal() bool
 	AddHandlerUsage(credentialName string, requestCount int, totalWait time.Duration)
+	ReportHandshakeOverload()
 }
 
 // requestPacer shares the CPU time of the handlers, which the gateway's scheduler cannot: a handler runs before its

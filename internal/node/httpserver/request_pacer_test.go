@@ -27,6 +27,8 @@ type pacedGroup struct {
 
 func (m *pacerModel) TakeClientDelaySignal() bool { return m.delaysClients.Load() }
 
+func (*pacerModel) ReportHandshakeOverload() {}
+
 func (m *pacerModel) AddHandlerUsage(_ string, requestCount int, _ time.Duration) {
 	m.reportedCount.Add(int64(requestCount))
 }
@@ -114,5 +116,18 @@ func TestPacerLeavesSpareCapacityUsable(t *testing.T) {
 		bots := m.startConnections(credentials.Principal{ID: 1}, 1000, "hold", 15*time.Millisecond)
 		m.connections.Wait()
 		requireWithin(t, "the rate", bots.requestCount, 2*3*idlePacingRate, 67_000)
+	})
+}
+
+func TestPacerServesConfirmsFirstAndReadsLast(t *testing.T) {
+	runPacerModel(t, true, func(t *testing.T, m *pacerModel) {
+		groups := map[string]*pacedGroup{}
+		for _, request := range []string{"confirm", "hold", "GET /confirm"} {
+			groups[request] = m.startConnections(credentials.Principal{ID: 1}, 300, request, time.Microsecond)
+		}
+		m.connections.Wait()
+		holdCount := groups["hold"].requestCount
+		requireWithin(t, "the ratio of confirms to holds", groups["confirm"].requestCount/holdCount, 3.8, 4.2)
+		requireWithin(t, "the ratio of holds to reads", holdCount/groups["GET /confirm"].requestCount, 2.8, 3.2)
 	})
 }

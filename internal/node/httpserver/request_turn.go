@@ -19,7 +19,9 @@ func (c *httpConnection) requestTurn(input []byte) {
 		c.startRequest(nil)
 		return
 	}
-	c.isAbandoned = c.conn.HasPeerClosed()
+	if c.conn.HasPeerClosed() {
+		c.markAbandoned()
+	}
 	if c.isWaitingInVain() {
 		c.startRequest(errAbandoned)
 		return

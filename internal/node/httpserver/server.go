@@ -74,6 +74,7 @@ type Server struct {
 	credentials  *credentials.Node
 	handler      http.Handler
 	logger       *slog.Logger
+	counters     counters
 	collapse     collapseDetector
 	pacer        *requestPacer
 	history      historyGuard

@@ -97,6 +97,7 @@ func (p *process) getStatus() *admin.NodeStatus {
 		Release:             admin.Release,
 		LinkVersions:        wire.GetSupportedLinkVersions(),
 		Gateway:             p.gateway.GetStatistics(),
+		HTTP:                p.httpServer.GetStatistics(),
 		GatewayHistoryID:    cmp.Or(p.gateway.uplink.GetHistoryID(), p.forkID),
 		UptimeSeconds:       time.Since(p.startTime).Seconds(),
 		DroppedLogLineCount: p.LogQueue.GetDroppedLineCount(),
