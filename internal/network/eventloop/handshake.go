@@ -40,7 +40,8 @@ type tlsHandshake struct {
 	isInputEnd       bool
 	unreadRecordSize int // the rest of the record that is being read
 	output           []byte
-	sentSize         int // of output
+	sentSize         int  // of output
+	hasTicket        bool // output ends with a session ticket
 
 	state   tls.ConnectionState
 	records recordLayer
@@ -74,7 +75,7 @@ func (h *tlsHandshake) runStep() {
 	if output := h.output[h.sentSize:]; len(output) > 0 {
 		isFirstFlight := h.sentSize == 0 && isSuspended
 		if h.sentSize = len(h.output); isFirstFlight {
-			output = h.withholdLastByte(output)
+			output = h.withholdFlightEnd(output)
 		}
 		h.session.queueCiphertext(output)
 		h.session.conn.Flush()
@@ -90,7 +91,10 @@ func (h *tlsHandshake) runCoroutine() (err error) {
 	configuration.MinVersion, configuration.KeyLogWriter = tls.VersionTLS13, &secrets
 	configuration.GetConfigForClient = h.deferStandby
 	// A clone would have its own ticket keys, and no session could be resumed.
-	configuration.WrapSession = h.configuration.EncryptTicket
+	configuration.WrapSession = func(state tls.ConnectionState, session *tls.SessionState) ([]byte, error) {
+		h.hasTicket = true
+		return h.configuration.EncryptTicket(state, session)
+	}
 	configuration.UnwrapSession = h.configuration.DecryptTicket
 	newTLSConn := tls.Server
 	if h.isClient {

@@ -2,8 +2,10 @@ package eventloop
 
 import (
 	"crypto/tls"
+	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
@@ -117,4 +119,34 @@ func TestBusyListenerDelaysNoOtherHandshake(t *testing.T) {
 		s.loop.handshakes.runNextStep()
 		s.expectAnswered(false)
 	}
+}
+
+func TestGroupedHandshakesCompleteTogether(t *testing.T) {
+	s := newSteppedServer(t)
+	s.loop.GroupHandshakes(time.Hour, NoDeadline)
+	outcomes := make(chan error, 2)
+	for _, cache := range []tls.ClientSessionCache{nil, tls.NewLRUClientSessionCache(1)} { // One gets a ticket.
+		dialer := tls.Dialer{Config: s.configuration.Clone()}
+		dialer.Config.ClientSessionCache = cache
+		go func() {
+			conn, err := dialer.DialContext(t.Context(), "tcp", s.address)
+			if outcomes <- err; err == nil {
+				_ = conn.Close()
+			}
+		}()
+	}
+	s.pollUntil(func() bool { return s.loop.handshakes.queuedCount == 2 })
+	s.loop.runHandshakes()
+	s.expectAnswered(false, false)
+	s.loop.now = s.loop.handshakes.getNextStepTime(s.loop.now)
+	s.loop.runHandshakes()
+	s.loop.runHandshakes()
+	s.expectAnswered(true, true)
+	select {
+	case err := <-outcomes:
+		t.Fatalf("a handshake has ended with %v before its group", err)
+	case <-time.After(50 * time.Millisecond):
+	}
+	s.loop.timers.runDueTimers(time.Hour)
+	require.NoError(t, errors.Join(<-outcomes, <-outcomes))
 }

@@ -61,6 +61,12 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 		writer.writeValue(prometheus.GaugeValue, "gateway_pool_used", "Open connections.", uint64(pool.Used), labels)
 		writer.writeValue(prometheus.GaugeValue, "gateway_pool_limit", "Connection limit.", uint64(pool.Limit), labels)
 	}
+	writer.writeCounter("http_handshakes_total", "Completed TLS handshakes of the HTTP API.",
+		status.HTTP.HandshakeCount)
+	writer.writeFlag("http_handshake_overloaded", "1 while those handshakes take much of the CPU time or are in vain.",
+		status.HTTP.HasHandshakeOverload)
+	writer.writeCounter("http_abandoned_connections_total", "Connections that their caller closed during a request.",
+		status.HTTP.AbandonedCount)
 	writer.writeGatewayMetrics(&status.Gateway, c.getResultName)
 	if status.Replica != nil {
 		writer.writeGauge("replica_quorum_size", "Replicas that a commit needs.",

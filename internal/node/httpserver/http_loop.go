@@ -56,11 +56,6 @@ func (l *httpLoop) finishIteration(now time.Duration) time.Duration {
 	}
 	clear(l.submissions)
 	l.submissions = l.submissions[:0]
-	count := time.Duration(min(len(l.connections), maxCoalescingFactor*coalescedConnectionCount))
-	if l.GetTime() < l.server.collapse.getEndTime() {
-		count = 0
-	}
-	l.SetCoalescingInterval(l.server.loops.coalescingInterval * count / coalescedConnectionCount)
 	if l.startedCount >= minBacklogCount {
 		l.server.pacer.reportBacklog()
 	}

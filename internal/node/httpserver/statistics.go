@@ -14,7 +14,6 @@ const handshakeOverloadDivisor = 4
 // counters has the fields of metrics.HTTPStatistics.
 type counters struct {
 	handshakeCount, abandonedCount atomic.Uint64
-	handshakeDuration              atomic.Int64
 	// overloadEndTime is an eventloop.ReadClock time.
 	overloadEndTime atomic.Int64
 }
@@ -26,7 +25,6 @@ func (s *Server) GetStatistics() metrics.HTTPStatistics {
 	}
 	return metrics.HTTPStatistics{
 		HandshakeCount:       s.counters.handshakeCount.Load(),
-		HandshakeSeconds:     time.Duration(s.counters.handshakeDuration.Load()).Seconds(),
 		AbandonedCount:       s.counters.abandonedCount.Load(),
 		HasHandshakeOverload: eventloop.ReadClock() < time.Duration(s.counters.overloadEndTime.Load()),
 	}
@@ -40,7 +38,6 @@ func (l *httpLoop) reportHandshakeLoad(now time.Duration) {
 	}
 	s, duration := l.server, l.TakeHandshakeDuration()
 	l.reportTime = now
-	s.counters.handshakeDuration.Add(int64(duration))
 	if s.pacer != nil && (duration*handshakeOverloadDivisor >= elapsed || now < s.collapse.getEndTime()) {
 		s.counters.overloadEndTime.Store(int64(now + time.Second))
 		s.pacer.observer.ReportHandshakeOverload()

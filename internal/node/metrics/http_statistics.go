@@ -2,9 +2,8 @@ package metrics
 
 // HTTPStatistics describes the connections of a node's HTTP API.
 type HTTPStatistics struct {
-	// HandshakeCount counts the completed TLS handshakes, and HandshakeSeconds is the computing time of all.
-	HandshakeCount   uint64  `json:"handshake_count"`
-	HandshakeSeconds float64 `json:"handshake_seconds"`
+	// HandshakeCount counts the completed TLS handshakes.
+	HandshakeCount uint64 `json:"handshake_count"`
 	// AbandonedCount counts the connections that their caller has closed during a request.
 	AbandonedCount uint64 `json:"abandoned_count"`
 	// HasHandshakeOverload says that handshakes take much of a loop's time, or that most new connections are abandoned.

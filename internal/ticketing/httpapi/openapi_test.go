@@ -26,7 +26,7 @@ var parameterValues = map[string]any{
 	"follow": false, "labels": false, "dry_run": false, "paused": false, "unblock": false, "literal_labels": false,
 	"overwrite": false, "odd_even_up_to": uint32(0),
 	"customer_limit": uint32(0), "hold_limit_seconds": uint32(0), "accessible": false,
-	"allow_anonymous": false,
+	"allow_anonymous": false, "Packlog-Timeout-Ms": uint32(0),
 }
 
 // documentBuilder generates the OpenAPI document.
@@ -102,6 +102,7 @@ func (b documentBuilder) addWrite(path, operationID string, response any, bodySc
 	call := b.addRoute("POST "+path, operationID, response)
 	call["parameters"] = []object{
 		b.describeParameter("Idempotency-Key", "header"), b.describeParameter("Packlog-Fencing-Token", "header"),
+		b.describeParameter("Packlog-Timeout-Ms", "header"),
 	}
 	call["requestBody"] = object{"required": true, "content": object{"application/json": object{"schema": bodySchema}}}
 	return call
