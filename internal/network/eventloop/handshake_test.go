@@ -147,6 +147,6 @@ func TestGroupedHandshakesCompleteTogether(t *testing.T) {
 		t.Fatalf("a handshake has ended with %v before its group", err)
 	case <-time.After(50 * time.Millisecond):
 	}
-	s.loop.timers.runDueTimers(time.Hour)
+	s.loop.handshakes.releaseGroup()
 	require.NoError(t, errors.Join(<-outcomes, <-outcomes))
 }
