@@ -61,11 +61,11 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 		writer.writeValue(prometheus.GaugeValue, "gateway_pool_used", "Open connections.", uint64(pool.Used), labels)
 		writer.writeValue(prometheus.GaugeValue, "gateway_pool_limit", "Connection limit.", uint64(pool.Limit), labels)
 	}
-	writer.writeCounter("http_handshakes_total", "Completed TLS handshakes of the HTTP API.",
+	writer.writeCounter("gateway_http_handshakes_total", "Completed TLS handshakes of the HTTP API.",
 		status.HTTP.HandshakeCount)
-	writer.writeFlag("http_handshake_overloaded", "1 while those handshakes take much of the CPU time or are in vain.",
+	writer.writeFlag("gateway_http_handshake_overloaded", "1 while those handshakes overload the node.",
 		status.HTTP.HasHandshakeOverload)
-	writer.writeCounter("http_abandoned_connections_total", "Connections that their caller closed during a request.",
+	writer.writeCounter("gateway_http_abandoned_connections_total", "HTTP connections closed during a request.",
 		status.HTTP.AbandonedCount)
 	writer.writeGatewayMetrics(&status.Gateway, c.getResultName)
 	if status.Replica != nil {

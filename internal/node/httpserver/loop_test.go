@@ -139,7 +139,8 @@ func TestLoopsStartWithTheConnections(t *testing.T) {
 		server.loops.mutex.Lock()
 		loopCount := len(server.loops.loops)
 		server.loops.mutex.Unlock()
-		if expected := min((connectionCount+minLoopConnectionCount-1)/minLoopConnectionCount, 2); loopCount != expected {
+		expected := min((connectionCount+minLoopConnectionCount-1)/minLoopConnectionCount, 2)
+		if loopCount != expected {
 			t.Fatalf("%d connections have %d loops, expected %d", connectionCount, loopCount, expected)
 		}
 		_, err := sendEmptyRequest(dial(), http.MethodGet)
