@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	classCacheSlotCount = 8192
-	maxCachedClassCount = classCacheSlotCount / 2
+	// A cache whose slots are half used is emptied, and doubles them. A season has some 30,000 classes.
+	minClassSlotCount, maxClassSlotCount = 1 << 13, 1 << 17
 	// maxClassProbeCount bounds the cost of keys that collide.
 	maxClassProbeCount = 4
 )
@@ -17,8 +17,8 @@ const (
 // classCache is the part of the seatIndex that maps the show and the class of an event to their numbers, with one cache
 // line for each. Any change of a show's names or sections empties it.
 type classCache struct {
-	entries []resolvedClass              // Element 0 matches no event.
-	numbers *[classCacheSlotCount]uint16 // Indexes of entries, by hash.
+	entries []resolvedClass // Element 0 matches no event.
+	numbers []uint16        // Indexes of entries, by hash.
 }
 
 // classNameWords is the allocation and the price level of an event.
@@ -51,10 +51,12 @@ func getClassKeyParts(event *reservation.Event) (names *classNameWords, scope, h
 func (c *classCache) removeAll() {
 	if len(c.entries) > 1 {
 		clear(c.entries)
-		clear(c.numbers[:])
+		clear(c.numbers)
 		c.entries = c.entries[:1]
 	}
 }
+
+func (c *classCache) getSlot(hash uint64) *uint16 { return &c.numbers[hash&uint64(len(c.numbers)-1)] }
 
 // guessNumber returns the index of the entry that resolveClass reads first.
 func (c *classCache) guessNumber(event *reservation.Event) uint16 {
@@ -62,7 +64,7 @@ func (c *classCache) guessNumber(event *reservation.Event) uint16 {
 		return 0
 	}
 	_, _, hash := getClassKeyParts(event)
-	return c.numbers[hash%classCacheSlotCount]
+	return *c.getSlot(hash)
 }
 
 // probeClass returns the cached entry of event, or else nil and the hash for a new one. It writes nothing.
@@ -70,7 +72,7 @@ func (m *Machine) probeClass(event *reservation.Event) (*resolvedClass, uint64) 
 	c := &m.seatIndex.classCache
 	names, scope, hash := getClassKeyParts(event)
 	for count := 0; count < maxClassProbeCount && c.numbers != nil; count++ {
-		number := c.numbers[hash%classCacheSlotCount]
+		number := *c.getSlot(hash)
 		entry := &c.entries[number]
 		if (entry.scope^scope)|(entry.names[0]^names[0])|(entry.names[1]^names[1])|(entry.names[2]^names[2])|
 			(entry.names[3]^names[3]) == 0 && !m.isShowDeleted(entry.showIndex) {
@@ -89,7 +91,7 @@ func (m *Machine) resolveClass(event *reservation.Event) *resolvedClass {
 	}
 	c := &m.seatIndex.classCache
 	if c.numbers == nil {
-		c.numbers, c.entries = new([classCacheSlotCount]uint16), make([]resolvedClass, 1)
+		c.numbers, c.entries = make([]uint16, minClassSlotCount), make([]resolvedClass, 1)
 	}
 	names, scope, firstHash := getClassKeyParts(event)
 	entry, exists := resolvedClass{names: *names, scope: scope, showIndex: m.findShow(event.Show)}, false
@@ -99,12 +101,15 @@ func (m *Machine) resolveClass(event *reservation.Event) *resolvedClass {
 	if !exists {
 		return nil
 	}
-	if len(c.entries) == maxCachedClassCount {
-		c.removeAll()
+	if len(c.entries) == len(c.numbers)/2 {
+		if c.removeAll(); len(c.numbers) < maxClassSlotCount {
+			c.numbers = make([]uint16, 2*len(c.numbers))
+		}
+		hash = firstHash
 	}
 	if hash == firstHash+maxClassProbeCount {
 		hash = firstHash
 	}
-	c.numbers[hash%classCacheSlotCount], c.entries = uint16(len(c.entries)), append(c.entries, entry)
+	*c.getSlot(hash), c.entries = uint16(len(c.entries)), append(c.entries, entry)
 	return &c.entries[len(c.entries)-1]
 }

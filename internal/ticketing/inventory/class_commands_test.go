@@ -136,7 +136,7 @@ func TestCachedClassFollowsItsShow(t *testing.T) {
 }
 
 func TestMoreClassesThanTheCacheHolds(t *testing.T) {
-	const showCount = maxCachedClassCount/tourLevelCount + 100
+	const showCount = minClassSlotCount/2/tourLevelCount + 100
 	p := newMachinePair(t, 2)
 	for show := uint32(2); show < showCount; show++ {
 		p.comparePrepare(listTourSetup(show, tourLevelCount, 25, show)...)
