@@ -1,10 +1,14 @@
 package executor
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
-	// batchesPerPeriod is the length of one measurement.
-	batchesPerPeriod = 8192
+	// batchesPerPeriod is the length of one measurement. After a change of the mode, warmUpBatchCount batches precede
+	// it, in which the workers start and the caches adapt.
+	batchesPerPeriod, warmUpBatchCount = 8192, 4096
 	// The number of periods between two trials doubles after each trial that changes nothing.
 	minTrialInterval, maxTrialInterval = 4, 128
 	// Evaluation takes CPU time from other threads, so it must lower the elapsed time to maxDurationRatio.
@@ -19,6 +23,10 @@ type applySample struct {
 	duration                   time.Duration
 }
 
+func (s applySample) hasFewAnswers() bool {
+	return 100*s.evaluatedCount < minEvaluatedPercent*s.batchCount
+}
+
 // evaluationSelector turns evaluation on while it is faster than serial execution. It compares the two by trials, so
 // it also notices writes, conflicts, and workers that get no CPU. The zero value starts without evaluation.
 type evaluationSelector struct {
@@ -26,8 +34,11 @@ type evaluationSelector struct {
 	// isInTrial says that the current period uses the other mode.
 	isInTrial bool
 	period    applySample
+	// remainingWarmUpCount is a number of batches.
+	remainingWarmUpCount int
 	// preferredCost is the moving average of the nanoseconds per batch in the preferred mode.
-	preferredCost                 float64
+	preferredCost float64
+	// These are numbers of periods.
 	trialInterval, remainingCount int
 }
 
@@ -35,31 +46,44 @@ func (s *evaluationSelector) isEvaluating() bool { return s.prefersEvaluation !=
 
 // addSample takes a prepare that has run in the mode of isEvaluating.
 func (s *evaluationSelector) addSample(sample applySample) {
-	period := &s.period
-	period.batchCount += sample.batchCount
-	period.evaluatedCount += sample.evaluatedCount
-	period.duration += sample.duration
-	hasFewAnswers := s.isEvaluating() && 100*period.evaluatedCount < minEvaluatedPercent*period.batchCount
-	if period.batchCount < batchesPerPeriod && (!hasFewAnswers || !s.isInTrial) {
-		return
+	wasEvaluating := s.isEvaluating()
+	switch {
+	case s.isInTrial && wasEvaluating && sample.hasFewAnswers():
+		s.postponeTrial()
+	case s.remainingWarmUpCount > 0:
+		s.remainingWarmUpCount -= sample.batchCount
+	default:
+		s.period.batchCount += sample.batchCount
+		s.period.evaluatedCount += sample.evaluatedCount
+		if s.period.duration += sample.duration; s.period.batchCount >= batchesPerPeriod {
+			s.finishPeriod()
+		}
 	}
-	cost := float64(period.duration) / float64(period.batchCount)
-	if *period = (applySample{}); s.isEvaluating() {
+	if s.isEvaluating() != wasEvaluating {
+		s.period, s.remainingWarmUpCount = applySample{}, warmUpBatchCount
+	}
+}
+
+func (s *evaluationSelector) finishPeriod() {
+	cost := float64(s.period.duration) / float64(s.period.batchCount)
+	if s.isEvaluating() {
 		cost /= maxDurationRatio
 	}
 	switch {
-	case s.isInTrial && !hasFewAnswers && cost < s.preferredCost, !s.isInTrial && hasFewAnswers:
+	case s.isInTrial && cost < s.preferredCost, !s.isInTrial && s.prefersEvaluation && s.period.hasFewAnswers():
 		*s = evaluationSelector{prefersEvaluation: !s.prefersEvaluation}
-		s.trialInterval, s.remainingCount = minTrialInterval, minTrialInterval
+		s.postponeTrial()
 	case s.isInTrial:
-		s.trialInterval = min(max(2*s.trialInterval, minTrialInterval), maxTrialInterval)
-		s.isInTrial, s.remainingCount = false, s.trialInterval
+		s.postponeTrial()
 	default:
-		if s.preferredCost == 0 {
-			s.preferredCost = cost
-		}
-		s.preferredCost += (cost - s.preferredCost) / 4
+		s.preferredCost = (cmp.Or(s.preferredCost, cost) + cost) / 2
 		s.remainingCount--
 		s.isInTrial = s.remainingCount <= 0
 	}
+	s.period = applySample{}
+}
+
+func (s *evaluationSelector) postponeTrial() {
+	s.trialInterval = min(max(2*s.trialInterval, minTrialInterval), maxTrialInterval)
+	s.isInTrial, s.remainingCount = false, s.trialInterval
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // The sizes are numbers of batches. See journal/10000-parallel-execution.md.
-var (
+const (
 	// minSharedSize is the size of a prepare whose work outlasts the start of the workers, and minBacklogSize that of
 	// one that pays while they are running.
 	minSharedSize, minBacklogSize = 512, 64

@@ -41,14 +41,15 @@ func (g *Group) Run(pool *Pool, jobCount int, job Job) {
 	g.pendingCount.Store(int64(jobCount) + 1)
 	g.nextJob.Store(uint64(jobCount) << 32)
 	element := pool.addGroup(g)
-	if element != nil {
-		pool.startWorkers(jobCount)
+	if element != nil && pool.runningWorkers.Load() == 0 {
+		pool.startWorker()
+		pool.startWorker() // The runtime delays the last new goroutine, in case that this one blocks.
 	}
 	g.runJobs(0)
 	if element != nil {
 		element.Store(nil)
 	}
-	pollUntil(func() bool { return g.pendingCount.Load() == 1 })
+	pollUntil(maxPollDuration/4, func() bool { return g.pendingCount.Load() == 1 })
 	if g.pendingCount.Add(-1) != 0 {
 		<-g.finished
 	}
@@ -57,13 +58,16 @@ func (g *Group) Run(pool *Pool, jobCount int, job Job) {
 	}
 }
 
-// runJobs reports whether it has found one.
-func (g *Group) runJobs(worker int) bool {
-	isExhausted := func(nextJob uint64) bool { return uint32(nextJob) >= uint32(nextJob>>32) }
+// countJobsFrom takes a value of nextJob. The result may be negative.
+func countJobsFrom(nextJob uint64) int { return int(nextJob>>32) - int(uint32(nextJob)) }
+
+func (g *Group) countUnclaimedJobs() int { return countJobsFrom(g.nextJob.Load()) }
+
+func (g *Group) runJobs(worker int) {
 	count := int64(0)
-	for ; !isExhausted(g.nextJob.Load()); count++ {
+	for ; g.countUnclaimedJobs() > 0; count++ {
 		claimed := g.nextJob.Add(1) - 1
-		if isExhausted(claimed) {
+		if countJobsFrom(claimed) <= 0 {
 			break
 		}
 		g.runJob(worker, int(uint32(claimed)))
@@ -71,7 +75,6 @@ func (g *Group) runJobs(worker int) bool {
 	if count != 0 && g.pendingCount.Add(-count) == 0 {
 		g.finished <- struct{}{}
 	}
-	return count != 0
 }
 
 func (g *Group) runJob(worker, index int) {

@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"sync/atomic"
 	"time"
+	_ "unsafe" // for go:linkname
 
 	"golang.org/x/sys/unix"
 )
@@ -20,10 +21,12 @@ const (
 	reservedCPUCount = 2
 	// maxGroupCount bounds the concurrent calls of Group.Run that get workers.
 	maxGroupCount = 8
-)
 
-// pollDuration is the time for which a worker waits for a job, and a caller for the last jobs, without sleeping.
-var pollDuration = 100 * time.Microsecond
+	// A start takes about minPollDuration, so a worker polls for the next job. It may poll pollFactor times as long as it
+	// has worked, which ends the workers that a series of computations does not need.
+	minPollDuration, maxPollDuration = 50 * time.Microsecond, time.Millisecond
+	pollFactor                       = 4
+)
 
 // Pool is safe for concurrent use. A nil Pool runs all jobs on the caller.
 type Pool struct {
@@ -60,41 +63,60 @@ func (p *Pool) addGroup(g *Group) *atomic.Pointer[Group] {
 	return nil
 }
 
-// startWorkers makes the workers below workerCount run.
-func (p *Pool) startWorkers(workerCount int) {
-	required := uint32(1<<min(workerCount, p.workerCount) - 2)
-	if required&^p.runningWorkers.Load() == 0 {
-		return
-	}
-	for missing := required &^ p.runningWorkers.Or(required); missing != 0; missing &= missing - 1 {
-		go p.runWorker(bits.TrailingZeros32(missing))
+// startWorker starts one that is not running, if there is one.
+func (p *Pool) startWorker() {
+	worker := bits.TrailingZeros32(^(p.runningWorkers.Load() | 1))
+	if bit := uint32(1) << worker; worker < p.workerCount && p.runningWorkers.Or(bit)&bit == 0 {
+		go p.runWorker(worker)
 	}
 }
 
 // runWorker may miss a group that starts while it ends, whose jobs the others then take.
 func (p *Pool) runWorker(worker int) {
 	defer p.runningWorkers.And(^(uint32(1) << worker))
-	for pollUntil(func() (hasRun bool) {
-		for index := range p.groups {
-			if g := p.groups[index].Load(); g != nil && g.runJobs(worker) {
-				hasRun = true
-			}
+	for timeout := minPollDuration; ; {
+		var group *Group
+		start := time.Now()
+		if !pollUntil(timeout, func() bool { group = p.findGroup(); return group != nil }) {
+			return
 		}
-		return hasRun
-	}) {
+		pollDuration := time.Since(start)
+		if group.countUnclaimedJobs() > 2*bits.OnesCount32(p.runningWorkers.Load()) {
+			p.startWorker() // The caller has no time for that.
+		}
+		group.runJobs(worker)
+		workDuration := time.Since(start) - pollDuration
+		timeout = min(max(timeout-pollDuration+pollFactor*workDuration, minPollDuration), maxPollDuration)
 	}
 }
 
-// pollUntil reports whether condition has held within pollDuration. It offers its CPU to other threads meanwhile.
-func pollUntil(condition func() bool) bool {
-	const pollsPerYield = 256
-	for start := time.Now(); time.Since(start) < pollDuration; {
+// findGroup returns one that has an unclaimed job, or nil.
+func (p *Pool) findGroup() *Group {
+	for index := range p.groups {
+		if g := p.groups[index].Load(); g != nil && g.countUnclaimedJobs() > 0 {
+			return g
+		}
+	}
+	return nil
+}
+
+// pollUntil reports whether condition has held within timeout. It offers its CPU to other threads meanwhile.
+func pollUntil(timeout time.Duration, condition func() bool) bool {
+	const pollsPerYield = 8
+	for start := time.Now(); time.Since(start) < timeout; {
 		for range pollsPerYield {
 			if condition() {
 				return true
 			}
+			pauseCPU()
 		}
 		_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // It cannot fail.
 	}
 	return false
 }
+
+// pauseCPU leaves the core to its other hardware thread for about a microsecond. The runtime keeps this symbol for
+// external callers (go.dev/issue/67401).
+//
+//go:linkname pauseCPU sync.runtime_doSpin
+func pauseCPU()

@@ -52,11 +52,11 @@ func TestBlockedJobDelaysNoOtherJob(t *testing.T) {
 }
 
 func TestCallerFinishesWhileAllWorkersAreBlocked(t *testing.T) {
-	pool, release := New(4), make(chan struct{})
+	pool, release := New(3), make(chan struct{})
 	var blockedJobs, blockedCaller sync.WaitGroup
-	blockedJobs.Add(4)
+	blockedJobs.Add(3)
 	blockedCaller.Go(func() {
-		new(Group).Run(pool, 4, func(int, int) {
+		new(Group).Run(pool, 3, func(int, int) {
 			blockedJobs.Done()
 			<-release
 		})
