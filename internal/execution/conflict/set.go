@@ -1,7 +1,7 @@
 // Package conflict has the set of keys with which the executor validates the results of an evaluation.
 package conflict
 
-const bitCountLog2 = 17
+const bitCountLog2 = 18
 
 // Bit is the position of a key in a Set. No key has the zero Bit.
 type Bit uint32

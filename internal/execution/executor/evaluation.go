@@ -73,10 +73,11 @@ func (e *Executor) applyWithEvaluation(task *Task) {
 		s.writes = new(conflict.Set)
 	}
 	defer s.writes.Stop()
-	seriesCount := divideRoundingUp(len(task.batches), e.schedule.selectSize(task, seriesSize))
-	s.task, s.endIndex, s.jobSize = task, 0, e.schedule.selectSize(task, batchesPerEvaluationJob)
-	for series := range seriesCount {
-		s.firstIndex, s.endIndex = s.endIndex, len(task.batches)*(series+1)/seriesCount
+	maxSize := e.schedule.selectSize(task, seriesSize)
+	s.task, s.firstIndex, s.jobSize = task, 0, e.schedule.selectSize(task, batchesPerEvaluationJob)
+	for s.firstIndex < len(task.batches) {
+		remainingCount := len(task.batches) - s.firstIndex
+		s.endIndex = s.firstIndex + remainingCount/divideRoundingUp(remainingCount, maxSize)
 		e.machine.setActor(0, &task.actorLimits[0])
 		if s.writes.Start(); !e.machine.evaluator.BeginEvaluation((*packlog.WriteSet)(s.writes)) {
 			s.writes.Stop()
@@ -87,7 +88,7 @@ func (e *Executor) applyWithEvaluation(task *Task) {
 		s.outputs = extendSlice(s.outputs, jobCount)
 		e.schedule.runJobs(&s.group, task, jobCount, s.job)
 		s.joinOutputs(s.outputs[:jobCount])
-		e.commitSeries(task, s.outputs[:jobCount])
+		s.firstIndex = e.commitSeries(task, s.outputs[:jobCount])
 	}
 }
 
@@ -176,8 +177,11 @@ func (s *evaluationState) joinOutputs(outputs []*evaluationOutput) {
 	}
 }
 
-func (e *Executor) commitSeries(task *Task, outputs []*evaluationOutput) {
+// commitSeries returns the index of the next series. If all answers become invalid, that has the rest of this one,
+// unless the rest is short, or the part so far too short to repay an evaluation.
+func (e *Executor) commitSeries(task *Task, outputs []*evaluationOutput) (nextIndex int) {
 	s := &e.evaluation
+	margin := (s.endIndex - s.firstIndex) / 8
 	e.beginPrefetch(s.commands)
 	index, position, appliedCount := s.firstIndex, 0, 0
 	firstSkipped, lastActor := index, uint32(0)
@@ -210,10 +214,13 @@ func (e *Executor) commitSeries(task *Task, outputs []*evaluationOutput) {
 				position++
 			}
 			index++
-			firstSkipped = index
+			if firstSkipped = index; s.writes.HasAllKeys() && index > s.firstIndex+margin && index < s.endIndex-margin {
+				return index
+			}
 		}
 	}
 	e.skipBatches(task, firstSkipped, index)
+	return index
 }
 
 // applyInSeries discards the later answers if their packlog.Evaluation.EventOffset was wrong.

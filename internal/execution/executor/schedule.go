@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"math/bits"
 	"math/rand/v2"
 
 	"github.com/palomar-seats/packlog/internal/platform/workerpool"
@@ -11,8 +12,8 @@ const (
 	// minSharedSize is the size of a prepare whose work outlasts the start of the workers, and minBacklogSize that of
 	// one that pays while they are running.
 	minSharedSize, minBacklogSize = 512, 64
-	// seriesSize batches are evaluated against one state. A longer series has more conflicts.
-	seriesSize = 1024
+	// seriesSize batches are evaluated against one state. A longer series has more conflicts, and fewer waits.
+	seriesSize = 4096
 	// An evaluation overlaps the cache misses of its batches, and a job of the codec repays its own.
 	batchesPerEvaluationJob, batchesPerCodecJob = 64, 256
 )
@@ -53,7 +54,7 @@ func (s *schedule) selectSize(task *Task, defaultSize int) int {
 		return defaultSize
 	}
 	random := s.newRandom(task, defaultSize)
-	return 1 + random.IntN(max(defaultSize>>random.IntN(10), 1))
+	return 1 + random.IntN(max(defaultSize>>random.IntN(bits.Len(uint(defaultSize))), 1))
 }
 
 func (s *schedule) newRandom(task *Task, stream int) *rand.Rand {

@@ -49,7 +49,7 @@ func (g *Group) Run(pool *Pool, jobCount int, job Job) {
 	if element != nil {
 		element.Store(nil)
 	}
-	pollUntil(maxPollDuration/4, func() bool { return g.pendingCount.Load() == 1 })
+	pollUntil(4*minPollDuration, func() bool { return g.pendingCount.Load() == 1 })
 	if g.pendingCount.Add(-1) != 0 {
 		<-g.finished
 	}

@@ -22,9 +22,9 @@ const (
 	// maxGroupCount bounds the concurrent calls of Group.Run that get workers.
 	maxGroupCount = 8
 
-	// A start takes about minPollDuration, so a worker polls for the next job. It may poll pollFactor times as long as it
-	// has worked, which ends the workers that a series of computations does not need.
-	minPollDuration, maxPollDuration = 50 * time.Microsecond, time.Millisecond
+	// A start takes about minPollDuration, so a worker polls for the next job. It may poll pollFactor times as long as
+	// it has worked, which ends the workers that a series of computations does not need.
+	minPollDuration, maxPollDuration = 50 * time.Microsecond, 2 * time.Millisecond
 	pollFactor                       = 4
 )
 
