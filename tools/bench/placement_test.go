@@ -70,6 +70,22 @@ func TestLoopsFollowTheCostOfTheTraffic(t *testing.T) {
 	}
 }
 
+func TestFewBusyClientsLeaveTheReplicasMoreCPUs(t *testing.T) {
+	p := placeWorkload(t, "season", workload.ProfileSingleMachine, workload.Overrides{})
+	if ownCount := (32 - p.workerCount*p.threadsPerWorker - p.gatewayCount*p.loopsPerGateway -
+		len(p.sharedCPUs)) / 3; ownCount < 5 {
+		t.Errorf("each replica has %d CPUs of its own in %+v, expected at least 5", ownCount, p)
+	}
+}
+
+func TestThreadCountIsNotRoundedToTheDefaultWorkers(t *testing.T) {
+	w, err := workload.Load("../../workloads/on_sale.json", workload.ProfileSingleMachine)
+	require.NoError(t, err)
+	if p := (&Options{Workload: w, ThreadCount: 10}).planProcesses(32, 19_600); p.workerCount*p.threadsPerWorker != 10 {
+		t.Errorf("the plan is %+v, expected 10 threads", p)
+	}
+}
+
 func TestAssignCPUs(t *testing.T) {
 	cpus := make([]int, 32)
 	for cpu := range cpus {

@@ -16,7 +16,7 @@ import (
 // loopCosts are the microseconds of CPU time for a binary request, and for an HTTP request or read.
 type loopCosts struct{ binary, http float64 }
 
-// The costs are those of the slowest processor that was measured.
+// The costs are those of the slowest processor that was measured (journal/10022-cpus-of-a-local-run.md).
 var (
 	generatorCosts, tcpGeneratorCosts = loopCosts{21, 30}, loopCosts{24, 30}
 	gatewayCosts, tcpGatewayCosts     = loopCosts{13, 55}, loopCosts{21, 55}
@@ -28,6 +28,9 @@ var (
 const (
 	// maxLoopUtilization is the share of its time for which an event loop should be busy.
 	maxLoopUtilization = 0.72
+	// The state of a client that sends minCachedRequestsPerS stays in the CPU cache, and its requests cost
+	// cachedCostFactor as much.
+	minCachedRequestsPerS, cachedCostFactor = 75, 0.65
 	// spareThreadCount are added for each failing gateway while the replicas keep their CPUs. They are for
 	// handshakes, probes and the backlog, since real clients do not share a CPU (journal/421-stalls.md).
 	spareThreadCount = 2
@@ -82,14 +85,19 @@ func (options *Options) estimateLoopCount(costs loopCosts) (loopCount float64) {
 	if options.FindMaxRate || slices.ContainsFunc(w.Phases, hasSimultaneousArrivals) {
 		return math.Inf(1)
 	}
+	// A recovery is not cheaper for such clients, and pipelined ones are limited by other rules.
+	mayBeCached := !options.hasFaults() && !options.isDeeplyPipelined()
 	for _, phase := range w.Phases {
 		microseconds := w.Readers.GetRate() * costs.http
 		for _, group := range w.Clients.Groups {
-			cost := costs.binary
-			if group.Protocol == workload.ProtocolHTTP {
-				cost = costs.http
+			switch rate := phase.RequestsPerS * phase.GetRequestFraction(&group); {
+			case group.Protocol == workload.ProtocolHTTP:
+				microseconds += rate * costs.http
+			case mayBeCached && rate >= minCachedRequestsPerS*group.ClientFraction*float64(w.Clients.Count):
+				microseconds += rate * costs.binary * cachedCostFactor
+			default:
+				microseconds += rate * costs.binary
 			}
-			microseconds += phase.RequestsPerS * phase.GetRequestFraction(&group) * cost
 		}
 		loopCount = max(loopCount, math.Ceil(microseconds/1e6/maxLoopUtilization))
 	}
@@ -215,6 +223,7 @@ func (options *Options) makePlan() (p plan, err error) {
 func (options *Options) planProcesses(coreCount, maxClientsPerProcess int) plan {
 	clientCount := options.Workload.Clients.Count
 	threadCount, loopCount := options.countLoops(coreCount)
+	threadCount = cmp.Or(options.ThreadCount, threadCount)
 
 	p := plan{workerCount: options.WorkerCount}
 	if p.workerCount == 0 {
@@ -222,7 +231,7 @@ func (options *Options) planProcesses(coreCount, maxClientsPerProcess int) plan 
 		p.workerCount = countProcesses(clientCount, max(1, maxClientsPerProcess-maxClientsPerProcess/64), threadCount)
 		p.workerCount = roundUpProcessCount(p.workerCount, threadCount)
 	}
-	p.threadsPerWorker = divideRoundingUp(cmp.Or(options.ThreadCount, threadCount), p.workerCount)
+	p.threadsPerWorker = divideRoundingUp(threadCount, p.workerCount)
 
 	// A datagram connection needs no descriptor in a gateway, so no client count adds a loop.
 	clientsPerGateway := int(float64(maxClientsPerProcess) * gatewayFillFraction)

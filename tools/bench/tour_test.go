@@ -5,6 +5,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/credentials"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/tools/bench/measure"
+	"github.com/palomar-seats/packlog/tools/bench/report"
 	"github.com/palomar-seats/packlog/tools/bench/workload"
 	"github.com/palomar-seats/packlog/tools/checker"
 	"github.com/palomar-seats/packlog/tools/localcluster"
@@ -155,13 +157,16 @@ func TestCallsTimeOutAndAreRepeated(t *testing.T) {
 	w.Phases[2].DurationS = 3
 	replicas := []string{"r0", "r1", "r2"}
 	w.Faults = []workload.Fault{{AtS: 1, Action: workload.ActionPause, Targets: replicas},
-		{AtS: 2.2, Action: workload.ActionResume, Targets: replicas}}
+		{AtS: 3, Action: workload.ActionResume, Targets: replicas}}
 	w.PassCriteria = []workload.Criterion{
 		{Metric: workload.MetricAcknowledgedFraction, Group: "http", Max: new(0.999)},
 		{Metric: workload.MetricAcknowledgedFraction, Group: "kiosks", Max: new(0.999)},
 		{Metric: workload.MetricLateExecutionFraction, Min: new(0.0), Max: new(1.0)},
 	}
-	requireEveryCheck(t, requirePass(t, Options{Workload: w, HasTLS: true}))
+	result := requirePass(t, Options{Workload: w, HasTLS: true})
+	if slices.ContainsFunc(result.Checks, func(check report.Check) bool { return check.Status != report.StatusPass }) {
+		t.Errorf("the checks are %+v", result.Checks)
+	}
 }
 
 func TestCatalogStandsBesideOrdersInTwoShows(t *testing.T) {
