@@ -181,6 +181,7 @@ func SubscribeWithResolver[C any](
 	}
 	ctx, s.cancel = context.WithCancelCause(context.Background())
 	s.goroutines.Go(func() { s.monitor.run(ctx) })
+	s.goroutines.Go(func() { s.monitor.runLagProbes(ctx) })
 	s.goroutines.Go(func() {
 		s.err = s.readUntilFailure(ctx)
 		s.cancel(s.err)
@@ -337,6 +338,7 @@ func (s *Subscription[C]) isAtEnd() bool { return s.config.StopsAtEnd && s.nextO
 // readUntilFailure reads from one replica after the other.
 func (s *Subscription[C]) readUntilFailure(ctx context.Context) error {
 	lastServedTime := time.Now()
+rounds:
 	for {
 		var failures []error
 		var notRetaining []int
@@ -352,6 +354,9 @@ func (s *Subscription[C]) readUntilFailure(ctx context.Context) error {
 				return io.EOF
 			case ctx.Err() != nil:
 				return context.Cause(ctx)
+			case errors.Is(err, errReplicaLags):
+				lastServedTime = time.Now()
+				continue rounds
 			case wasServed:
 				lastServedTime, notRetaining = time.Now(), nil
 			case errors.Is(err, ErrOffsetNotRetained):
@@ -405,12 +410,8 @@ func restrictNotRetained(err error, isLost bool) error {
 }
 
 func waitForRetry(ctx context.Context) error {
-	select {
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	case <-time.After(streamRetryDelay):
-		return nil
-	}
+	sleepUnlessDone(ctx, streamRetryDelay)
+	return context.Cause(ctx)
 }
 
 // getStreamStart returns the value of changestream.FromParameter, and the first change to deliver.
@@ -446,7 +447,7 @@ func (s *Subscription[C]) readFromReplica(ctx context.Context, index int) (wasSe
 	defer body.Close()
 	progress.isOpen.Store(true)
 	defer progress.isOpen.Store(false)
-	s.reader.startStream(body, s.monitor.clusterID, position, isSnapshot)
+	s.reader.startStream(timedReader{body, s.monitor.lag}, s.monitor.clusterID, position, isSnapshot)
 	for openTime := time.Now(); !s.isAtEnd(); {
 		progress.waitCount.Add(1)
 		batch, err := s.reader.readBatch()
@@ -465,6 +466,9 @@ func (s *Subscription[C]) readFromReplica(ctx context.Context, index int) (wasSe
 		s.nextOffset, s.snapshotPosition, s.startSources = batch.NextOffset, s.reader.getPosition(), nil
 		progress.nextOp.Store(s.nextOffset.Op)
 		wasServed = wasServed || s.snapshotPosition != position
+		if !batch.IsSnapshot {
+			s.monitor.lag.recordBatch(s.reader.lastTimestamp)
+		}
 		select {
 		case s.batches <- batch:
 		case <-ctx.Done():

@@ -46,6 +46,8 @@ type replicaHealth struct {
 	status changestream.Status
 	// err is the failure of that call.
 	err error
+	// previousOp is status.Op of the poll before, or of this one if that has had none.
+	previousOp uint64
 	// isLagging says that the replica lacks an op that another one had at the previous poll.
 	isLagging bool
 	// isStalled says that it is also not catching up.
@@ -102,6 +104,7 @@ type replicaMonitor struct {
 	// callTimeout is the time.Duration of a status call's timeout, if it exceeds statusTimeout.
 	callTimeout atomic.Int64
 	stream      streamProgress
+	lag         *lagDetector
 
 	mutex    sync.Mutex
 	replicas []replicaHealth
@@ -126,7 +129,7 @@ func newReplicaMonitor(access Config, clusterID wire.ClusterID) *replicaMonitor 
 		DisablesReuse: true,
 	})
 	return &replicaMonitor{access: access, httpClient: &http.Client{Transport: transport}, clusterID: clusterID,
-		replicas: make([]replicaHealth, len(access.Addresses))}
+		replicas: make([]replicaHealth, len(access.Addresses)), lag: newLagDetector()}
 }
 
 // sendRequest returns the body of a successful response.
@@ -226,6 +229,7 @@ func (m *replicaMonitor) run(ctx context.Context) {
 			return
 		case <-ticker.C:
 			_ = m.pollReplicas(ctx) // getFailure reports it if it lasts.
+			m.checkPolledLag(ctx)
 		}
 	}
 }
@@ -308,6 +312,7 @@ func (m *replicaMonitor) pollReplicas(ctx context.Context) error {
 	hasServingReplica := !findServingHistory(replicas).IsZero()
 	for index, status := range statuses {
 		replicas[index].isRejoining = status.IsRecovering && hasServingReplica
+		replicas[index].previousOp = cmp.Or(m.replicas[index].status.Op, status.Op)
 		replicas[index].isLagging = status.Op < previousHighestOp
 		replicas[index].isStalled = replicas[index].isLagging && status.Op == m.replicas[index].status.Op
 		replicas[index].isCutOff = status.IsIsolated && !hasMajority(statuses)
@@ -353,6 +358,7 @@ func (m *replicaMonitor) watchStream(index int, cancel context.CancelCauseFunc) 
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.streamIndex, m.cancelStream = index, cancel
+	m.stream.preferredIndex.Store(nil)
 }
 
 func (m *replicaMonitor) getHighestOp() (highestOp uint64) {
@@ -411,18 +417,20 @@ func (m *replicaMonitor) getFailure() (err error) {
 	return err
 }
 
-// getCandidates returns the healthy learners and then backups in random order, the primary, the standbys, and the
-// other replicas that have the next op.
+// getCandidates returns the choice of a probe, the current learners and then backups in random order, the primary, the
+// standbys, and the other replicas that have the next op.
 func (m *replicaMonitor) getCandidates() []int {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	var learners, backups, primaries, standbys, unhealthy []int
-	nextOp := m.stream.nextOp.Load()
+	var preferred, learners, backups, primaries, standbys, unhealthy []int
+	nextOp, preferredIndex := m.stream.nextOp.Load(), m.stream.preferredIndex.Load()
 	for _, index := range rand.Perm(len(m.replicas)) {
 		switch replica := m.replicas[index]; {
 		case !replica.canServe(nextOp):
 		case nextOp == 0 && replica.isLagging: // Its snapshot may be empty, and precede the log that it will keep.
-		case !replica.isHealthy():
+		case preferredIndex != nil && index == *preferredIndex:
+			preferred = append(preferred, index)
+		case !replica.isHealthy() || replica.isLagging:
 			unhealthy = append(unhealthy, index)
 		case replica.status.IsStandby:
 			standbys = append(standbys, index)
@@ -434,5 +442,5 @@ func (m *replicaMonitor) getCandidates() []int {
 			backups = append(backups, index)
 		}
 	}
-	return slices.Concat(learners, backups, primaries, standbys, unhealthy)
+	return slices.Concat(preferred, learners, backups, primaries, standbys, unhealthy)
 }

@@ -20,6 +20,8 @@ type streamProgress struct {
 	isOpen atomic.Bool
 	// requestedID is the ID of the stream whose response is awaited, or nil.
 	requestedID atomic.Pointer[string]
+	// preferredIndex is the replica that a probe has chosen for the next stream, or nil.
+	preferredIndex atomic.Pointer[int]
 	// waitCount is incremented before and after each wait for a replica, so it is odd during one.
 	waitCount atomic.Uint64
 

@@ -35,7 +35,9 @@ type blockReader[C any] struct {
 	// expected is the position of the next block. Its Op is 0 if the replica chooses it.
 	expected     Offset
 	isInSnapshot bool
-	lastOp       uint64 // Of the last block.
+	// lastOp and lastTimestamp are those of the last block.
+	lastOp        uint64
+	lastTimestamp int64
 	// spareBuffers receives the Changes of released batches.
 	spareBuffers chan []C
 	// recentBlocks outlasts each stream, and omits snapshots.
@@ -172,7 +174,7 @@ func (r *blockReader[C]) readBlock(changes []C) ([]C, error) {
 }
 
 func (r *blockReader[C]) finishBlock(header *changestream.Header) {
-	r.lastOp = header.Op
+	r.lastOp, r.lastTimestamp = header.Op, header.Timestamp
 	r.expected.Index += uint32(header.ChangeCount)
 	if header.IsLast {
 		r.expected.Op, r.expected.Index, r.isInSnapshot = header.Op+1, 0, false
