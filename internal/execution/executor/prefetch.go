@@ -44,6 +44,7 @@ func (e *Executor) prefetchAhead(task *Task, index, appliedCount, commandsOffset
 	}
 	queue.AddRange(prefetch.GetElementAddress(batches, uint32(index+2*groupBatchCount)),
 		batchesPerPrefetch*unsafe.Sizeof(decodedBatch{}))
+	queue.Add(prefetch.GetElementAddress(task.offsets, uint32(index+2*groupBatchCount)))
 	first := index + keyPrefetchDistance
 	for ahead := first; ahead < min(first+batchesPerPrefetch, len(batches)); ahead++ {
 		e.prefetchKey(&batches[ahead])
@@ -85,6 +86,7 @@ func (e *Executor) prefetchUnanswered(task *Task, position int) {
 	for _, ahead := range getAhead(2 * keyPrefetchDistance) {
 		queue.Add(prefetch.GetElementAddress(task.batches, ahead.index))
 		queue.Add(prefetch.GetElementAddress(task.batches, ahead.index-1))
+		queue.Add(prefetch.GetElementAddress(task.offsets, ahead.index))
 	}
 	for _, ahead := range getAhead(keyPrefetchDistance) {
 		start, end := task.offsets[ahead.index].results, task.offsets[ahead.index+1].results
