@@ -167,3 +167,20 @@ func TestQueuedSubmissionEndsWithItsCaller(t *testing.T) {
 	requireEqual(t, "error after the close", errorsByName["closed"], ErrWithdrawn)
 	require.NoError(t, errorsByName["open"])
 }
+
+func TestThrottledClientsAreReportedAsAnOverload(t *testing.T) {
+	for priority, expected := range map[wire.Priority]bool{wire.PriorityNormal: true, wire.PriorityBulk: false} {
+		h := newHarness(t, Options{})
+		clients := h.openSearchingSessions(minThrottleCount)
+		h.gateway.SetDelaySource(func() metrics.LoopDelays {
+			return metrics.LoopDelays{Input: wire.CongestedQueueDelay}
+		})
+		for endTime := h.now + 2*minOverloadDuration; h.now < endTime; h.advance(throttlingTimeout / 2) {
+			for _, client := range clients {
+				client.sendRequest(wire.ClientRequest{Priority: priority}, holdEvent)
+			}
+			h.answerAllPacks(0)
+		}
+		requireEqual(t, "IsOverloaded", h.gateway.GetStatistics().IsOverloaded, expected)
+	}
+}

@@ -49,6 +49,8 @@ type Client struct {
 	channel                      uint8
 	isRefreshing                 bool
 	isOverLimit                  bool
+	// hasCongestionWindow says that the last request was sheddable.
+	hasCongestionWindow bool
 	// isStandby is set from a hello or a ping with that flag until the next request.
 	isStandby       bool
 	acceptsGateways bool
@@ -223,6 +225,7 @@ func (g *Gateway) handleRequest(client *Client, frame wire.ClientFrame) error {
 		return err
 	}
 	g.unmarkStandby(client)
+	client.hasCongestionWindow = request.Priority.IsSheddable()
 	g.addClientBatch(client, batch)
 	return nil
 }
@@ -258,10 +261,14 @@ func (g *Gateway) routeReply(route *route, reply *multibatch.Reply) {
 		g.sendFrame(client, wire.AppendClientClose(g.frame[:0]))
 		g.closeClient(client)
 	default:
+		queueDelay := g.getQueueDelay(client.share, route.charge.lane)
+		if queueDelay >= wire.CongestedQueueDelay && client.hasCongestionWindow {
+			g.overload.throttleCount++
+		}
 		g.sendFrame(client, wire.AppendClientReply(g.frame[:0], wire.ClientReply{
 			Sequence: route.sequence, Status: getClientStatus(reply.Status),
 			Checksum: reply.Checksum, Results: reply.Results,
-			QueueDelay: g.getQueueDelay(client.share, route.charge.lane),
+			QueueDelay: queueDelay,
 		}))
 	}
 	if client.pauseReasons != 0 {

@@ -12,6 +12,10 @@ const (
 	// its loop is minCongestionLoopDelay behind.
 	minCongestionWait      = 10 * time.Millisecond
 	minCongestionLoopDelay = 100 * time.Millisecond
+	// Clients with congestion windows keep both delays short, and refuse their calls themselves. So a core is also
+	// congested for throttlingTimeout after it has reduced minThrottleCount windows within one maintenance interval.
+	minThrottleCount  = 20
+	throttlingTimeout = 250 * time.Millisecond
 	// minOverloadDuration is the congestion after which a core reports an overload. Time without congestion counts
 	// against it recoveryFactor times.
 	minOverloadDuration = 2 * time.Second
@@ -45,6 +49,8 @@ type overloadDetector struct {
 	updateTime          time.Duration
 	// handlerCongestionEndTime follows HTTP requests whose mean wait for their handler was minCongestionWait.
 	handlerCongestionEndTime time.Duration
+	throttleCount            int
+	throttlingEndTime        time.Duration
 }
 
 func (d *overloadDetector) observeWait(now, wait time.Duration) {
@@ -104,8 +110,12 @@ func (g *Gateway) detectOverload() {
 	if g.index == 0 && takeSignal(&g.uplink.handlers.hasLongWait) {
 		d.handlerCongestionEndTime = g.now + 2*usageInterval
 	}
+	if d.throttleCount >= minThrottleCount {
+		d.throttlingEndTime = g.now + throttlingTimeout
+	}
+	d.throttleCount = 0
 	isCongested := g.scheduler.waiterCount > 0 && g.now < d.congestionEndTime || g.now < d.handlerCongestionEndTime ||
-		delays.Input >= minCongestionLoopDelay
+		delays.Input >= minCongestionLoopDelay || g.now < d.throttlingEndTime
 	if !isCongested {
 		change *= -recoveryFactor
 	}

@@ -9,12 +9,8 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
-const (
-	// maxQueueDelay is the wire.ClientReply.QueueDelay from which a session reduces its window.
-	maxQueueDelay = 25 * time.Millisecond
-	// overloadTimeout is the time without a sign of an overload after which that has ended.
-	overloadTimeout = time.Second
-)
+// overloadTimeout is the time without a sign of an overload after which that has ended.
+const overloadTimeout = time.Second
 
 // congestion keeps the calls of an overloaded session in its Queue. There an urgent call can pass them, and a call that
 // fails is known not to be applied (journal/10080-overload-control.md).
@@ -53,7 +49,7 @@ func (c *congestion) observeOverload(now time.Duration) {
 
 // observeQueueDelay handles results. The window halves or doubles within one round trip.
 func (c *congestion) observeQueueDelay(now, queueDelay time.Duration, load int) {
-	if queueDelay < maxQueueDelay {
+	if queueDelay < wire.CongestedQueueDelay {
 		c.windowSize = min(c.windowSize+1, wire.ClientMaxInFlight)
 		return
 	}

@@ -104,13 +104,13 @@ func TestWindowFollowsTheQueueDelayAndTimeouts(t *testing.T) {
 	expectDoubling := func() {
 		t.Helper()
 		for expected := 1; expected <= wire.ClientMaxInFlight; expected *= 2 {
-			if count := runRoundTrip(maxQueueDelay - time.Millisecond); count != expected {
+			if count := runRoundTrip(wire.CongestedQueueDelay - time.Millisecond); count != expected {
 				t.Fatalf("the window is %d, expected %d", count, expected)
 			}
 		}
 	}
-	runRoundTrip(maxQueueDelay)
-	runRoundTrip(maxQueueDelay)
+	runRoundTrip(wire.CongestedQueueDelay)
+	runRoundTrip(wire.CongestedQueueDelay)
 	expectDoubling()
 	h.submit(6, time.Millisecond)
 	h.runNextTimer()

@@ -68,9 +68,9 @@ func (h *harness) replyWithQueueDelay(sequence uint64, queueDelay time.Duration)
 // fillReducedWindow reports an overload, which leaves the session one slot, and fills that.
 func (h *queueHarness) fillReducedWindow() {
 	h.submit(1, 0)
-	h.replyWithQueueDelay(1, maxQueueDelay)
+	h.replyWithQueueDelay(1, wire.CongestedQueueDelay)
 	h.submit(2, 0)
-	h.replyWithQueueDelay(2, maxQueueDelay)
+	h.replyWithQueueDelay(2, wire.CongestedQueueDelay)
 }
 
 func TestUrgentCallPassesOnlyUnrelatedConcurrentCalls(t *testing.T) {
@@ -117,7 +117,7 @@ func TestOverloadSendsNoCallThatIsAboutToExpire(t *testing.T) {
 	h.push("a", Request{Priority: wire.PriorityNormal, Deadline: 100 * time.Millisecond})
 	h.push("b", Request{Priority: wire.PriorityNormal, Deadline: 200 * time.Millisecond})
 	h.now = 90 * time.Millisecond
-	h.replyWithQueueDelay(3, maxQueueDelay)
+	h.replyWithQueueDelay(3, wire.CongestedQueueDelay)
 	h.expectCalls("a:shed b")
 }
 

@@ -18,6 +18,8 @@ const (
 )
 
 const (
+	// CongestedQueueDelay is the ClientReply.QueueDelay from which a client reduces its congestion window.
+	CongestedQueueDelay = 25 * time.Millisecond
 	// SheddingDelay is the initial part of an overload that does not count as waiting, so that a burst is served whole.
 	SheddingDelay = 250 * time.Millisecond
 	// MaxOverloadRetryAfter bounds the Refusal.RetryAfter of an overload.
