@@ -1,0 +1,55 @@
+# Overload control for callers with timeouts
+
+## The problem
+
+Release 0.6 bounded every queue and dropped nothing. That suits callers that wait forever, and the benchmark had no others. 1,000 Go clients with a timeout of 1 s and two
+retries got nothing for 44 s after an overload of 5 s, while the cluster executed 31,000 requests/s for callers that had gone. A client freed the slot of an abandoned request
+at once, so its window bounded nothing, and the gateway read the growing backlog oldest first.
+
+## The design
+
+| Part | Where |
+| --- | --- |
+| A request carries its remaining time and a priority, and a reply the gateway's queue delay. They fit into header fields that 0.6 ignores, so nothing is negotiated and no frame grows. | `wire` |
+| The gateway keeps reading a client that waits for its turn, and drops expired and abandoned frames. It logs the survivors with the *latest* lowest unanswered sequence, or they would all be gaps. | `backlog.go` |
+| A client that is seen to abandon requests gets turns that cover its whole window. | `scheduler.go` |
+| The least limit of the light lanes yields to a standing queue before the state machine. | `light_limit.go` |
+| A client's congestion window keeps its calls in its own queue, where a confirm can pass them and a failure is *not applied*. | `clientcore` |
+| Holds and lookups are refused after a part of their timeout, in both queues. | `Priority.GetMaxWait` |
+| A confirm lends its priority to up to 8 requests before it in its session. | `backlog.go` |
+
+## What each part gains
+
+`recovery_test.go` in `internal/gateway` runs the real client core, or a model of the client of 0.6, against the real gateway and a primary of 10,000 requests/s, in simulated
+time. 250 clients offer 250% for 4 s and then 60%, with a timeout of 1 s and two retries. *Late* is the fraction of the executed requests that reached no caller. *After* is the
+fraction of successful calls 2 to 3 s after the overload. Each row removes one part.
+
+| Without | Late | Confirm p50 / p99, ms | After | Client of 0.6: late | After |
+| --- | --- | --- | --- | --- | --- |
+| (nothing) | 0.000 | 44 / 154 | 1 | 0.06 | 1 |
+| Reading ahead | 0.000 | 47 / 193 | 1 | 0.83 | 0 |
+| Long turns | 0.000 | 44 / 154 | 1 | 0.60 | 0.72 |
+| The yielding light limit | 0.000 | 77 / 190 | 1 | 0.53 | 0.90 |
+| Lending the priority | 0.000 | 47 / 193 | 1 | 0.06 | 1 |
+| The congestion window | 0.002 | 515 / 960 | 1 | | |
+| Early refusals | 0.35 | 43 / 153 | 0.93 | | |
+| All of the gateway's parts, as during an upgrade | 0.30 | 805 / 2,710 | 0.99 | 0.84 | 0 |
+
+## Wrong guesses, and options not taken
+
+- **Dropping abandoned frames is not enough for a client of 0.6.** The oldest frame that it has not abandoned is about to be, and a session cannot skip it. A turn of five
+  requests therefore served only doomed ones. A turn of the whole window serves requests of all ages.
+- **The queue was not in the gateway.** Light connections may have 262,144 units in flight per loop, so that bots cannot starve them. Ten loops of light clients thus put a third of a
+  second of work before a slow primary, where nothing can be dropped or passed. Total latency cannot control that limit, because a slow disk must not shrink it. The wait for the
+  state machine can.
+- **A quarter of the timeout was too long.** With 3 s, three attempts took 2.25 s, and calls still failed 2 s after the overload. A fixed 250 ms would instead fail a batch job with
+  1,024 goroutines that 0.6 merely slowed down. Hence the three segments of `GetMaxWait`.
+- **Newest first,** as in the prototype, cannot tell a retry from a new call, so the retries of an overload compete for three timeouts. Early refusals end them within a second, and
+  the queue stays first in, first out. The price is visible after a stall of 3 s at a third of the capacity: 13% of 288,000 calls failed, and 4% with the client of 0.6, whose backlog took no longer to drain.
+- **Refusing the holds before a confirm** would free it at once, but the gateway cannot know whether they belong to the same reservation. Lending the priority reorders nothing.
+- **A send timestamp** would measure the wait in sockets exactly, but a suspended client's clock would make all its requests look old. The gateway uses its own bounds of the
+  arrival time. When only the upper bound says that a request has expired, it asks for a resend, which a client that has given up omits.
+- **A stall is not an overload.** Refusing early during a failover would fail calls that were about to succeed, so only time with results counts. After 500 ms without one, requests
+  stay in the gateway, where they can still be dropped.
+- **The first version hid the overload.** Once the windows hold the queue delay near 25 ms, a gateway that is short of CPU has no waiters, and `status` would say `healthy` while the clients refuse
+  most calls. The detector now counts the replies that shrink a window.
