@@ -66,8 +66,8 @@ type Gateway struct {
 	scheduler            scheduler
 	overload             overloadDetector
 	backlogs             backlogTable
-	// loopDelay is how far the loop was behind at the start of the last Poll.
-	loopDelay time.Duration
+	// loopDelay is 0 unless each Poll for minStandingDuration, since loopQueueStartTime, has found the loop congested.
+	loopDelay, loopQueueStartTime time.Duration
 	// frameRefusal passes a refusal from admitFrame to handleRequest.
 	frameRefusal *wire.Refusal
 	// shedRefusal is a scratch value.
@@ -128,8 +128,7 @@ func (u *Uplink) AddCore(wake func()) *Gateway {
 func (g *Gateway) Poll(now time.Duration) (deadline time.Duration) {
 	g.now = now
 	g.observeLoopDelay()
-	delays := g.readDelays()
-	g.loopDelay = delays.Input + delays.Output
+	g.measureStandingLoopDelay()
 	g.routeAnsweredGroups()
 	if now >= g.nextMaintenanceTime {
 		g.nextMaintenanceTime = now + g.options.MaintenanceInterval

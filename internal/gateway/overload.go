@@ -63,6 +63,19 @@ func (d *overloadDetector) observeWait(now, wait time.Duration) {
 	d.congestionEndTime = now + time.Second
 }
 
+// measureStandingLoopDelay ignores one pause of the thread, which smaller windows would not have prevented.
+func (g *Gateway) measureStandingLoopDelay() {
+	delays := g.readDelays()
+	switch delay := delays.Input + delays.Output; {
+	case delay < minCongestionWait:
+		g.loopDelay, g.loopQueueStartTime = 0, 0
+	case g.loopQueueStartTime == 0:
+		g.loopQueueStartTime = g.now
+	case g.now-g.loopQueueStartTime >= minStandingDuration:
+		g.loopDelay = delay
+	}
+}
+
 func (g *Gateway) isStalled() bool {
 	groups := g.unansweredGroups.GetItems()
 	return g.now-g.lastResultTime >= minStallDuration && len(groups) > 0 &&

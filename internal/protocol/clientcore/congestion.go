@@ -19,6 +19,8 @@ type congestion struct {
 	windowSize float32
 	// hasSpareSlot lets one request exceed the windows after a retry timeout, in case the gateway has lost replies.
 	hasSpareSlot bool
+	// roundEnd was the next sequence when windowSize was last reduced to the load.
+	roundEnd uint64
 	// abandonedSequences are the abandoned requests whose answer is still expected on the active connection.
 	abandonedSequences []uint64
 	// resumeTime is the end of the delay that the gateway has asked for when it shed a request.
@@ -48,12 +50,17 @@ func (c *congestion) observeOverload(now time.Duration) {
 }
 
 // observeQueueDelay handles results. The window halves or doubles within one round trip.
-func (c *congestion) observeQueueDelay(now, queueDelay time.Duration, load int) {
-	if queueDelay < wire.CongestedQueueDelay {
+func (s *Session) observeQueueDelay(now time.Duration, reply *wire.ClientReply) {
+	c := &s.congestion
+	if reply.QueueDelay < wire.CongestedQueueDelay {
 		c.windowSize = min(c.windowSize+1, wire.ClientMaxInFlight)
 		return
 	}
-	c.windowSize = max(min(c.windowSize, float32(load+1))-0.5, 1)
+	// The unused part is removed once per round trip, because the load falls within a burst of replies.
+	if reply.Sequence >= c.roundEnd {
+		c.windowSize, c.roundEnd = min(c.windowSize, float32(s.getLoad()+1)), s.window.next
+	}
+	c.windowSize = max(c.windowSize-0.5, 1)
 	c.observeOverload(now)
 }
 

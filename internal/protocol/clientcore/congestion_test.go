@@ -109,8 +109,11 @@ func TestWindowFollowsTheQueueDelayAndTimeouts(t *testing.T) {
 			}
 		}
 	}
-	runRoundTrip(wire.CongestedQueueDelay)
-	runRoundTrip(wire.CongestedQueueDelay)
+	for expected := wire.ClientMaxInFlight; expected > 1; expected /= 2 {
+		if count := runRoundTrip(wire.CongestedQueueDelay); count != expected {
+			t.Fatalf("the window is %d, expected %d", count, expected)
+		}
+	}
 	expectDoubling()
 	h.submit(6, time.Millisecond)
 	h.runNextTimer()
