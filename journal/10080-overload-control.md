@@ -51,5 +51,7 @@ fraction of successful calls 2 to 3 s after the overload. Each row removes one p
   arrival time. When only the upper bound says that a request has expired, it asks for a resend, which a client that has given up omits.
 - **A stall is not an overload.** Refusing early during a failover would fail calls that were about to succeed, so only time with results counts. After 500 ms without one, requests
   stay in the gateway, where they can still be dropped.
+- **One pause of a gateway's thread closed every window.** Each reply of a burst reduced the window to the falling load. On a host with 40% steal, 1,000 clients then had one request
+  each in flight, and the cluster executed 10,000 requests/s where clients of 0.6 made it execute 27,000. Now only a loop delay that lasts 50 ms counts, and a window at most halves per round trip.
 - **The first version hid the overload.** Once the windows hold the queue delay near 25 ms, a gateway that is short of CPU has no waiters, and `status` would say `healthy` while the clients refuse
   most calls. The detector now counts the replies that shrink a window.

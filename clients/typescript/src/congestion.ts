@@ -23,6 +23,8 @@ export class Congestion {
   resumeTime = 0;
   overloadEndTime = -Infinity;
   #overloadStartTime = 0;
+  /** The number of replies that precede the next reduction of windowSize to the load. */
+  #roundReplyCount = 0;
 
   /** Returns whether an overload sheds a call that was queued at startTime. */
   isOverdue(now: number, startTime: number, maxWaitMs: number): boolean {
@@ -32,10 +34,16 @@ export class Congestion {
 
   /** Handles results. load includes their request. The window halves or doubles within one round trip. */
   observeQueueDelay(now: number, queueDelayMs: number, load: number): void {
+    this.#roundReplyCount = Math.max(this.#roundReplyCount - 1, 0);
     if (queueDelayMs < MAX_QUEUE_DELAY_MS) {
       this.windowSize = Math.min(this.windowSize + 1, WINDOW_SIZE);
     } else {
-      this.windowSize = Math.max(Math.min(this.windowSize, load + 1) - 0.5, 1);
+      // The unused part is removed once per round trip, because the load falls within a burst of replies.
+      if (this.#roundReplyCount === 0) {
+        this.windowSize = Math.min(this.windowSize, load + 1);
+        this.#roundReplyCount = load;
+      }
+      this.windowSize = Math.max(this.windowSize - 0.5, 1);
       this.#observeOverload(now);
     }
   }

@@ -19,8 +19,8 @@ type congestion struct {
 	windowSize float32
 	// hasSpareSlot lets one request exceed the windows after a retry timeout, in case the gateway has lost replies.
 	hasSpareSlot bool
-	// roundEnd was the next sequence when windowSize was last reduced to the load.
-	roundEnd uint64
+	// roundReplyCount further replies precede the next reduction of windowSize to the load.
+	roundReplyCount int32
 	// abandonedSequences are the abandoned requests whose answer is still expected on the active connection.
 	abandonedSequences []uint64
 	// resumeTime is the end of the delay that the gateway has asked for when it shed a request.
@@ -50,15 +50,15 @@ func (c *congestion) observeOverload(now time.Duration) {
 }
 
 // observeQueueDelay handles results. The window halves or doubles within one round trip.
-func (s *Session) observeQueueDelay(now time.Duration, reply *wire.ClientReply) {
-	c := &s.congestion
-	if reply.QueueDelay < wire.CongestedQueueDelay {
+func (c *congestion) observeQueueDelay(now, queueDelay time.Duration, load int) {
+	c.roundReplyCount = max(c.roundReplyCount-1, 0)
+	if queueDelay < wire.CongestedQueueDelay {
 		c.windowSize = min(c.windowSize+1, wire.ClientMaxInFlight)
 		return
 	}
 	// The unused part is removed once per round trip, because the load falls within a burst of replies.
-	if reply.Sequence >= c.roundEnd {
-		c.windowSize, c.roundEnd = min(c.windowSize, float32(s.getLoad()+1)), s.window.next
+	if c.roundReplyCount == 0 {
+		c.windowSize, c.roundReplyCount = min(c.windowSize, float32(load+1)), int32(load)
 	}
 	c.windowSize = max(c.windowSize-0.5, 1)
 	c.observeOverload(now)

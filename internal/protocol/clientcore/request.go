@@ -180,7 +180,7 @@ func (s *Session) handleReply(now time.Duration, reply wire.ClientReply) {
 			s.retryCount = 0
 		}
 		s.observeLatency(now, now-s.window.getEntry(reply.Sequence).startTime)
-		s.observeQueueDelay(now, &reply)
+		s.congestion.observeQueueDelay(now, reply.QueueDelay, s.getLoad())
 		s.completeRequest(reply)
 	case multibatch.StatusGap, multibatch.StatusBusy, multibatch.StatusMalformed:
 		s.handleRetryStatus(now, reply.Sequence, status)
