@@ -8,17 +8,21 @@ import (
 )
 
 const (
-	// A cache whose slots are half used is emptied, and doubles them. A season has some 30,000 classes.
-	minClassSlotCount, maxClassSlotCount = 1 << 13, 1 << 17
+	// The table starts with minClassSlotsPerShow slots for each show, and grows up to maxClassSlotsPerShow.
+	minClassSlotsPerShow, maxClassSlotsPerShow = 8, 64
+	// spareClassShowCount is added to the number of shows, so that one show can have many classes.
+	spareClassShowCount = 64
 	// maxClassProbeCount bounds the cost of keys that collide.
-	maxClassProbeCount = 4
+	maxClassProbeCount = 8
 )
 
-// classCache is the part of the seatIndex that maps the show and the class of an event to their numbers, with one cache
-// line for each. Any change of a show's names or sections empties it.
+// classCache is the part of the seatIndex that maps the show and the class of an event to their numbers. It is a hash
+// table with linear probing and one cache line for each slot. At its size limit a new key replaces another.
 type classCache struct {
-	entries []resolvedClass // Element 0 matches no event.
-	numbers []uint16        // Indexes of entries, by hash.
+	slots     []resolvedClass // The length is 0 or a power of 2.
+	usedCount int
+	// generations counts the changes of the names and sections of each show, by show index.
+	generations []uint16
 }
 
 // classNameWords is the allocation and the price level of an event.
@@ -27,89 +31,100 @@ type classNameWords [4]uint64
 // resolvedClass is a result of findSearchClasses.
 type resolvedClass struct {
 	names     classNameWords
-	scope     uint64 // See getClassKeyParts.
+	scope     uint64 // See getClassKeyParts. It is 0 in an empty slot.
 	showIndex uint32
-	code      reservation.ClassCode
-	// hasPools says that a pool has the class, so that the seated sections alone cannot reject a search.
-	hasPools bool
-	levels   uint64
-	// class and hasPools are set by the first search of a whole show at one level.
+	// generation is the show's element of classCache.generations, unless the entry is stale.
+	generation uint16
+	code       reservation.ClassCode
+	levels     uint64
+	// class is set by the first search of a whole show at one level.
 	class *indexedClass
 }
 
-// getClassKeyParts returns all that findSearchClasses reads of a commandSearch or a commandCount, and its hash.
-func getClassKeyParts(event *reservation.Event) (names *classNameWords, scope, hash uint64) {
+// getClassKeyParts returns all that findSearchClasses reads of a hold or a commandCount, and its hash, which is even.
+func getClassKeyParts(event *reservation.Event) (names *classNameWords, scope uint64, hash uint32) {
 	names, scope = (*classNameWords)(unsafe.Pointer(&event.UserData)), makeKey(event.Show, uint32(event.Flags)<<8|1)
-	if event.Operation == reservation.OperationHoldInShow {
+	if event.Operation != reservation.OperationLookupAvailability {
 		names = (*classNameWords)(unsafe.Pointer(&event.TargetReservationID)) // OperationID follows it.
-		scope |= uint64(event.Section&reservation.SearchPriceLevels) << 16
 	}
+	isSearch := toBit(event.Operation == reservation.OperationHoldInShow)
+	scope |= uint64(event.Section&reservation.SearchPriceLevels&-isSearch) << 16
 	high, low := bits.Mul64(names[2]+names[1]*5+0xa0761d6478bd642f, scope+names[0]*3+names[3]*9+0xe7037ed1a0b428db)
-	return names, scope, (high ^ low) * 0x9e3779b97f4a7c15 >> 32
+	return names, scope, uint32((high^low)*0x9e3779b97f4a7c15>>32) &^ 1
 }
 
-func (c *classCache) removeAll() {
-	if len(c.entries) > 1 {
-		clear(c.entries)
-		clear(c.numbers)
-		c.entries = c.entries[:1]
+// invalidateShow makes the entries of a show stale.
+func (c *classCache) invalidateShow(showIndex uint32) {
+	if int(showIndex) >= len(c.generations) {
+		return
+	}
+	if c.generations[showIndex]++; c.generations[showIndex] == 0 { // An old entry would be valid again.
+		c.slots, c.usedCount = nil, 0
 	}
 }
 
-func (c *classCache) getSlot(hash uint64) *uint16 { return &c.numbers[hash&uint64(len(c.numbers)-1)] }
+func (c *classCache) getSlotIndex(hash uint32) uint32 { return hash & uint32(len(c.slots)-1) }
 
-// guessNumber returns the index of the entry that resolveClass reads first.
-func (c *classCache) guessNumber(event *reservation.Event) uint16 {
-	if c.numbers == nil {
-		return 0
-	}
-	_, _, hash := getClassKeyParts(event)
-	return *c.getSlot(hash)
-}
-
-// probeClass returns the cached entry of event, or else nil and the hash for a new one. It writes nothing.
-func (m *Machine) probeClass(event *reservation.Event) (*resolvedClass, uint64) {
-	c := &m.seatIndex.classCache
+// findSlot returns the slot with the key of event, which may be stale. Otherwise it returns the slot for that key,
+// which is nil in a table without slots.
+func (c *classCache) findSlot(event *reservation.Event) (slot *resolvedClass, hasKey bool) {
 	names, scope, hash := getClassKeyParts(event)
-	for count := 0; count < maxClassProbeCount && c.numbers != nil; count++ {
-		number := *c.getSlot(hash)
-		entry := &c.entries[number]
-		if (entry.scope^scope)|(entry.names[0]^names[0])|(entry.names[1]^names[1])|(entry.names[2]^names[2])|
-			(entry.names[3]^names[3]) == 0 && !m.isShowDeleted(entry.showIndex) {
-			return entry, hash
+	for count := 0; count < maxClassProbeCount && len(c.slots) != 0; count++ {
+		slot = &c.slots[c.getSlotIndex(hash+uint32(count))]
+		hasKey = (slot.scope^scope)|(slot.names[0]^names[0])|(slot.names[1]^names[1])|(slot.names[2]^names[2])|
+			(slot.names[3]^names[3]) == 0
+		if hasKey || slot.scope == 0 {
+			return slot, hasKey
 		}
-		hash += uint64(toBit(number != 0))
 	}
-	return nil, hash
+	if slot != nil {
+		slot = &c.slots[c.getSlotIndex(hash)]
+	}
+	return slot, false
+}
+
+// probeClass returns the cached entry of event, or nil. It writes nothing.
+func (m *Machine) probeClass(event *reservation.Event) *resolvedClass {
+	c := &m.seatIndex.classCache
+	entry, hasKey := c.findSlot(event)
+	if !hasKey || entry.generation != c.generations[entry.showIndex] || m.isShowDeleted(entry.showIndex) {
+		return nil
+	}
+	return entry
 }
 
 // resolveClass returns nil if the show or one of the names does not exist. The result is valid until the next call.
 func (m *Machine) resolveClass(event *reservation.Event) *resolvedClass {
-	cached, hash := m.probeClass(event)
-	if cached != nil {
+	if cached := m.probeClass(event); cached != nil {
 		return cached
 	}
-	c := &m.seatIndex.classCache
-	if c.numbers == nil {
-		c.numbers, c.entries = make([]uint16, minClassSlotCount), make([]resolvedClass, 1)
+	showIndex := m.findShow(event.Show)
+	if showIndex == 0 {
+		return nil
 	}
-	names, scope, firstHash := getClassKeyParts(event)
-	entry, exists := resolvedClass{names: *names, scope: scope, showIndex: m.findShow(event.Show)}, false
-	if entry.showIndex != 0 {
-		entry.code, entry.levels, exists = m.findSearchClasses(entry.showIndex, event)
-	}
+	code, levels, exists := m.findSearchClasses(showIndex, event)
 	if !exists {
 		return nil
 	}
-	if len(c.entries) == len(c.numbers)/2 {
-		if c.removeAll(); len(c.numbers) < maxClassSlotCount {
-			c.numbers = make([]uint16, 2*len(c.numbers))
-		}
-		hash = firstHash
+	c := &m.seatIndex.classCache
+	c.makeRoom(m.shows.getEntryCount())
+	c.generations = append(c.generations, make([]uint16, max(0, int(showIndex)+1-len(c.generations)))...)
+	names, scope, _ := getClassKeyParts(event)
+	entry, _ := c.findSlot(event)
+	c.usedCount += int(toBit(entry.scope == 0))
+	*entry = resolvedClass{
+		names: *names, scope: scope, showIndex: showIndex, generation: c.generations[showIndex], code: code,
+		levels: levels,
 	}
-	if hash == firstHash+maxClassProbeCount {
-		hash = firstHash
+	return entry
+}
+
+// makeRoom replaces a table that is half full by a larger, empty one. Copying the entries would delay one request by
+// the page faults of the whole table.
+func (c *classCache) makeRoom(showCount int) {
+	slotCount := len(c.slots)
+	if 2*c.usedCount >= slotCount && 2*slotCount <= maxClassSlotsPerShow*(showCount+spareClassShowCount) {
+		slotCount = max(2*slotCount, 1<<bits.Len(uint(minClassSlotsPerShow*showCount)))
+		c.slots, c.usedCount = make([]resolvedClass, slotCount), 0
 	}
-	*c.getSlot(hash), c.entries = uint16(len(c.entries)), append(c.entries, entry)
-	return &c.entries[len(c.entries)-1]
 }

@@ -18,7 +18,7 @@ func (m *Machine) acceptsSearch(event *reservation.Event, resolved *resolvedClas
 
 // decidesSearch reports whether resolved.class has all the seats that event may take.
 func (resolved *resolvedClass) decidesSearch(event *reservation.Event) bool {
-	return resolved.class != nil && !resolved.hasPools && event.Section&^reservation.SearchPriceLevels == 0
+	return resolved.class != nil && !resolved.class.hasPools && event.Section&^reservation.SearchPriceLevels == 0
 }
 
 // executeSearch executes a commandSearch whose reservation ID is new.
@@ -41,7 +41,7 @@ func (m *Machine) executeSearch(event *reservation.Event, result *reservation.Re
 		switch {
 		case counter != nil:
 			m.finishSearch(event, result, counter, firstSeat)
-		case resolved.hasPools:
+		case class.hasPools:
 			search := showSearch{class: resolved.code, levels: resolved.levels, quantity: quantity}
 			search.rejected = class.root
 			m.finishPoolSearch(event, result, m.getIndexedShow(resolved.showIndex), &search)
@@ -60,7 +60,6 @@ func (m *Machine) executeSearch(event *reservation.Event, result *reservation.Re
 	m.searchShow(indexed, &search)
 	if search.selection.ordering == orderingByRank && bits.OnesCount64(resolved.levels) == 1 {
 		resolved.class = indexed.findClass(resolved.getFirstCode())
-		resolved.hasPools = indexed.pools.hasClass(resolved.code, resolved.levels)
 	}
 	if search.counter == nil {
 		m.finishPoolSearch(event, result, indexed, &search)

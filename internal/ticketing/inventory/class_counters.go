@@ -60,6 +60,11 @@ type counterPart struct {
 	singleSeatQuantity uint8
 }
 
+// mayFit reports false only if no block that starts in the part fits quantity seats without leaving a single one.
+func (part *counterPart) mayFit(quantity uint8) bool {
+	return part.blockBound >= quantity && part.singleSeatQuantity != quantity
+}
+
 func (states *seatStates) addSeats(seatBits uint64, expiry, now uint32) {
 	switch {
 	case expiry <= now:
@@ -307,7 +312,7 @@ func (indexed *indexedSection) findBlock(counter *classCounter, quantity uint8) 
 	fallbackIndex, blockBound := -1, uint8(0)
 	for index := range parts {
 		part := &parts[index]
-		if part.blockBound >= quantity && part.singleSeatQuantity != quantity {
+		if part.mayFit(quantity) {
 			if firstSeat, isFound = indexed.findBlockInPart(parts, index, quantity, fitWithoutSingleSeat); isFound {
 				return firstSeat, true
 			}

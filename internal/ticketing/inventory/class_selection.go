@@ -22,7 +22,7 @@ func (m *Machine) resolveFilter(event *reservation.Event, s *section) (filter cl
 		return classFilter{}, true
 	}
 	m.recordClassifiedSection()
-	filter.code, exists = m.findClassCode(s.Show, event.GetClass())
+	filter.code, exists = m.findEventClassCode(s.Show, event)
 	if !s.HasClasses && filter.code == 0 {
 		return classFilter{}, exists
 	}
@@ -34,6 +34,16 @@ func (m *Machine) resolveFilter(event *reservation.Event, s *section) (filter cl
 		filter.mask |= reservation.ClassAccessible
 	}
 	return filter, exists
+}
+
+// findEventClassCode is findClassCode for the class of a hold in a section, or of a lookup of availability.
+func (m *Machine) findEventClassCode(showIndex uint32, event *reservation.Event) (reservation.ClassCode, bool) {
+	if event.Flags&reservation.FlagClass != 0 {
+		if resolved := m.resolveClass(event); resolved != nil {
+			return resolved.getFirstCode(), true
+		}
+	}
+	return m.findClassCode(showIndex, event.GetClass())
 }
 
 // areSeatsSelected reports whether filter selects count seats from firstSeat, or the tickets of a pool.

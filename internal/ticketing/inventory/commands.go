@@ -38,7 +38,7 @@ type commandHeader struct {
 // eventPrefix has the layout of the first fields of reservation.Event.
 type eventPrefix struct {
 	operation                                  reservation.Operation
-	_                                          reservation.Flags
+	flags                                      reservation.Flags
 	quantity                                   uint16
 	seat, show, section, timeoutSeconds, value uint32
 	reservationID, customerID                  reservation.ID

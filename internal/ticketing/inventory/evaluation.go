@@ -238,7 +238,7 @@ func (e *evaluator) answerHold(r *evaluatedRequest) {
 // answerSearch mirrors executeSearch.
 func (e *evaluator) answerSearch(r *evaluatedRequest) {
 	m, event := e.machine, r.getWholeEvent()
-	resolved, _ := m.probeClass(event)
+	resolved := m.probeClass(event)
 	if resolved == nil || !resolved.decidesSearch(event) ||
 		!m.lacksBlock(&resolved.class.root, uint8(event.Quantity)) || !m.acceptsSearch(event, resolved) ||
 		!e.isNewReservation(event, r.reservationHash) {
@@ -255,7 +255,7 @@ func (e *evaluator) answerSearch(r *evaluatedRequest) {
 func (e *evaluator) answerCount(r *evaluatedRequest) {
 	m := e.machine
 	s, indexed := m.sections.get(r.sectionIndex), getOptional(m.seatIndex.sections, r.sectionIndex)
-	resolved, _ := m.probeClass(r.getWholeEvent())
+	resolved := m.probeClass(r.getWholeEvent())
 	if resolved == nil || indexed == nil || !m.usesSeatIndex(s) || s.isLargeAndClassified() {
 		return
 	}

@@ -80,7 +80,7 @@ type Machine struct {
 	lastSection     uint32
 	lastReservation uint32
 	lastCustomer    uint32
-	lastShows       [256]uint32 // By the low bits of the show ID.
+	lastShows       []uint32 // See getLastShow.
 	digested        digestedEvent
 	digestedData    digestedUserData
 
@@ -135,6 +135,7 @@ func New(store *statestore.Store, limits Limits) *Machine {
 	limits = limits.ApplyDefaults()
 	m := &Machine{limits: limits, ceilings: computeCeilings(&limits), expiredSeatBits: map[uint32]uint64{}}
 	m.undo.oldBytes, m.prefetcher = store.ReserveScratch(maxUndoSize), new(prefetcher)
+	m.lastShows = make([]uint32, minLastShowCount)
 	m.state = newState(store, &m.undo, m.limits, &m.ceilings)
 	m.capacityState = newCapacityState(store, &m.undo, &m.state, &m.ceilings)
 	m.classState = newClassState(store, &m.undo, &m.state, &m.ceilings)

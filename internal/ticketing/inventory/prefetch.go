@@ -95,8 +95,8 @@ func (m *Machine) PrefetchAhead(offset int) {
 		p.groupOffset, p.roundCount = p.commandOffset, 0
 		p.scanCommands()
 		m.prefetchOwners()
-		m.prefetchSectionIndexes()
-		m.prefetchResolvedClasses()
+		m.prefetchShows()
+		m.prefetchClassSlots()
 		m.prefetchAllocations()
 		p.queue.Flush()
 	}
@@ -114,9 +114,10 @@ func (m *Machine) runPrefetchRound() {
 	if p.roundCount++; p.roundCount <= lookupRoundCount {
 		p.tombstones.advanceChains(&p.queue, &m.tombstones.hashIndex)
 		m.advanceOrderSteps()
-		m.advanceSeatSteps()
-		m.advanceSearchSteps()
-	} else if p.queue.GetCount() == initialCount {
+	}
+	m.advanceSearchSteps()
+	m.advanceSeatSteps()
+	if p.roundCount > lookupRoundCount && p.queue.GetCount() == initialCount {
 		p.roundCount = maxRoundCount
 	}
 	p.queue.Flush()
@@ -139,10 +140,11 @@ func (p *prefetcher) scanCommands() {
 		commandEnd := s.commandOffset + int(header.size)
 		s.eventOffset = max(s.eventOffset, s.commandOffset+commandHeaderSize)
 		offset := uint32(s.eventOffset)
-		operation := viewEventPrefix(s.commands[offset:]).operation
+		event := viewEventPrefix(s.commands[offset:])
+		operation := event.operation
 		p.ownedEvents.addIf(ownedOperations>>operation&1 != 0, offset)
 		p.seatEvents.addIf(seatOperations>>operation&1 != 0, offset)
-		p.searchEvents.addIf(header.kind == commandSearch, offset)
+		p.classEvents.addIf(toBit(header.kind == commandSearch)|toBit(event.flags&reservation.FlagClass != 0) != 0, offset)
 		p.digestedEvents.addIf(header.kind == commandDigested, offset)
 		s.eventOffset += reservation.EventSize
 		if toBit(header.kind == commandEvents)&toBit(s.eventOffset < commandEnd) == 0 {

@@ -17,12 +17,13 @@ const (
 	seatsLookedUp
 	seatsHeld
 	seatsCounted
+	seatsSearched
 	seatUseCount
 )
 
 var seatUses = [256]seatUse{
 	reservation.OperationLookup: seatsLookedUp, reservation.OperationHold: seatsHeld,
-	reservation.OperationLookupAvailability: seatsCounted, reservation.OperationHoldBestAvailable: seatsCounted,
+	reservation.OperationLookupAvailability: seatsCounted, reservation.OperationHoldBestAvailable: seatsSearched,
 }
 
 // seatHint is a range of seats.
@@ -32,23 +33,49 @@ type seatHint struct {
 	eventOffset                 uint32
 }
 
+// showHint has the index of a show.
+type showHint struct {
+	seatHint
+	section uint32
+	use     seatUse
+}
+
 type seatHints struct {
+	shows                    hintList[showHint]
 	seatEvents               hintList[uint32] // See ownedEvents.
 	sectionIndexes, sections [seatUseCount]hintList[seatHint]
 	slots                    [seatsCounted]hintList[seatHint]
 	lookedUpTickets          hintList[uint32]
 }
 
-func (m *Machine) prefetchSectionIndexes() {
+func (m *Machine) prefetchShows() {
 	p := m.prefetcher
 	for _, offset := range p.seatEvents.takeAll() {
 		event := viewEventPrefix(p.commands[offset:])
-		show := m.shows.entries.get(m.findShow(event.show))
-		position := show.FirstSectionIndex + event.section
-		p.queue.Add(m.sectionIndexes.getAddress(position))
-		p.sectionIndexes[seatUses[event.operation]%seatUseCount].addIf(event.section < show.SectionIndexCount, seatHint{
-			position, event.seat, min(uint32(event.quantity), maxPrefetchedSeatCount), offset,
+		showIndex := *m.getLastShow(event.show)
+		m.prefetchShow(showIndex)
+		p.shows.add(showHint{
+			seatHint{showIndex, event.seat, min(uint32(event.quantity), maxPrefetchedSeatCount), offset},
+			event.section, seatUses[event.operation],
 		})
+	}
+}
+
+// prefetchShow loads what the checks of a hold read of a show.
+func (m *Machine) prefetchShow(showIndex uint32) {
+	queue := &m.prefetcher.queue
+	queue.Add(m.shows.entries.getAddress(showIndex))
+	queue.Add(m.saleSettings.getAddress(showIndex))
+	queue.Add(m.tombstoneCounts.getAddress(showIndex))
+}
+
+func (m *Machine) prefetchSectionIndexes() {
+	p := m.prefetcher
+	for _, hint := range p.shows.takeAll() {
+		show := m.shows.entries.get(hint.index)
+		hint.index = show.FirstSectionIndex + hint.section
+		p.queue.Add(m.sectionIndexes.getAddress(hint.index))
+		p.sectionIndexes[hint.use%seatUseCount].addIf(hint.section < show.SectionIndexCount, hint.seatHint)
 	}
 }
 
@@ -77,6 +104,12 @@ func (m *Machine) advanceSeatSteps() {
 			indexed.queueCounters(&p.queue)
 		}
 	}
+	for _, seats := range p.sections[seatsSearched].takeAll() {
+		if indexed := getOptional(m.seatIndex.sections, seats.index); indexed != nil {
+			p.queue.AddRange(prefetch.GetAddress(indexed), unsafe.Sizeof(*indexed))
+			p.searchedSections.add(seats)
+		}
+	}
 	for use := range seatUseCount {
 		for _, seats := range p.sectionIndexes[use].takeAll() {
 			seats.index = *m.sectionIndexes.get(seats.index)
@@ -85,6 +118,7 @@ func (m *Machine) advanceSeatSteps() {
 			p.sections[use].addIf(int(seats.index) < len(m.sections.elements), seats)
 		}
 	}
+	m.prefetchSectionIndexes()
 }
 
 func (m *Machine) prefetchSection(sectionIndex uint32) {

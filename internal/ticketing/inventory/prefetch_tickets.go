@@ -39,7 +39,9 @@ func (m *Machine) advanceTicketSteps(hasUnnamedSeats bool) {
 	for _, index := range p.ticketOwners.takeAll() {
 		t := m.tickets.get(index)
 		// The other seats of the hold are on either side.
-		slotIndex := m.sections.get(t.Section).FirstSlot + t.Seat
+		s := m.sections.get(t.Section)
+		slotIndex := s.FirstSlot + t.Seat
+		m.prefetchShow(s.Show)
 		p.queue.Add(m.slots.getAddress(slotIndex - maxPrefetchedSeatCount/2))
 		p.queue.Add(m.slots.getAddress(slotIndex + maxPrefetchedSeatCount/2))
 		m.prefetchIndexedGroup(sectionGroup{t.Section, t.Seat / groupSize})

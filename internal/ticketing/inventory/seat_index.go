@@ -58,7 +58,7 @@ func (m *Machine) discardIndexedSection(sectionIndex uint32) {
 
 func (m *Machine) discardIndexes(changed sectionOfShow) {
 	index := &m.seatIndex
-	index.classCache.removeAll()
+	index.classCache.invalidateShow(changed.showIndex)
 	if getOptional(index.sections, changed.sectionIndex) != nil {
 		index.sections[changed.sectionIndex] = nil
 	}

@@ -6,14 +6,25 @@ func (m *Machine) hashKey(key uint64) uint32 { return hashWords(m.hashSeed, key,
 
 // findShow returns the index of a show, or 0.
 func (m *Machine) findShow(id uint32) uint32 {
-	cached := &m.lastShows[uint8(id)]
-	*cached = m.probeShow(id)
-	return *cached
+	cached, index := m.getLastShow(id), m.probeShow(id)
+	if *cached != index {
+		if showCount := m.shows.getEntryCount(); len(m.lastShows) < 2*showCount {
+			m.lastShows = make([]uint32, 4*showCount+1)
+		}
+		*m.getLastShow(id) = index
+	}
+	return index
 }
+
+const minLastShowCount = 257
+
+// getLastShow returns the element of m.lastShows for a show ID. The length is odd, so that neither consecutive IDs nor
+// multiples of a power of 2 collide.
+func (m *Machine) getLastShow(id uint32) *uint32 { return &m.lastShows[id%uint32(len(m.lastShows))] }
 
 // probeShow is findShow without a write.
 func (m *Machine) probeShow(id uint32) uint32 {
-	cached := m.lastShows[uint8(id)]
+	cached := *m.getLastShow(id)
 	if show := m.shows.entries.get(cached); show.ID == id && show.SaleState != 0 {
 		return cached
 	}

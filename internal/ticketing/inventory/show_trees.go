@@ -56,12 +56,15 @@ type indexedClass struct {
 	root counterSummary
 	// In that tree, no leaf before firstLeaves[q-1] has a block of q seats. That includes the seats of unswept holds
 	// only in resetSecond.
-	firstLeaves   [maxHintedQuantity]uint16
-	resetSecond   uint32
+	firstLeaves [maxHintedQuantity]uint16
+	resetSecond uint32
+	// hasPools says that a pool has the class, so that the seated sections alone cannot reject a search.
+	hasPools      bool
+	writes        *packlog.WriteSet
+	firstCounters [maxHintedQuantity]*classCounter // Those of firstLeaves.
 	trees         [orderingCount]counterTree       // Each has no nodes until it is needed.
 	members       []classMember                    // In ascending order of position.
-	firstCounters [maxHintedQuantity]*classCounter // Those of firstLeaves.
-	writes        *packlog.WriteSet
+	_             [32]byte                         // The allocator aligns a whole number of cache lines.
 }
 
 type classMember struct {
@@ -184,7 +187,9 @@ func (indexed *indexedShow) addMember(member classMember) {
 	indexed.classNumbers = append(indexed.classNumbers, make([]uint16, max(0, key+1-len(indexed.classNumbers)))...)
 	if indexed.classNumbers[key] == 0 {
 		root := counterSummary{blockBound: reservation.MaxQuantity}
-		indexed.classes = append(indexed.classes, &indexedClass{root: root})
+		code := member.counter.code
+		hasPools := indexed.pools.hasClass(code, 1<<code.GetPriceLevelNumber())
+		indexed.classes = append(indexed.classes, &indexedClass{root: root, hasPools: hasPools})
 		indexed.classNumbers[key] = uint16(len(indexed.classes))
 	}
 	class := indexed.classes[indexed.classNumbers[key]-1]
