@@ -59,7 +59,8 @@ func (c *classCache) invalidateShow(showIndex uint32) {
 		return
 	}
 	if c.generations[showIndex]++; c.generations[showIndex] == 0 { // An old entry would be valid again.
-		c.slots, c.usedCount = nil, 0
+		clear(c.slots)
+		c.usedCount = 0
 	}
 }
 
@@ -107,7 +108,7 @@ func (m *Machine) resolveClass(event *reservation.Event) *resolvedClass {
 		return nil
 	}
 	c := &m.seatIndex.classCache
-	c.makeRoom(m.shows.getEntryCount())
+	m.seatIndex.growClassCache(m.shows.getEntryCount())
 	c.generations = append(c.generations, make([]uint16, max(0, int(showIndex)+1-len(c.generations)))...)
 	names, scope, _ := getClassKeyParts(event)
 	entry, _ := c.findSlot(event)
@@ -119,12 +120,14 @@ func (m *Machine) resolveClass(event *reservation.Event) *resolvedClass {
 	return entry
 }
 
-// makeRoom replaces a table that is half full by a larger, empty one. Copying the entries would delay one request by
+// growClassCache replaces a table that is half full by a larger, empty one. Copying the entries would delay one request by
 // the page faults of the whole table.
-func (c *classCache) makeRoom(showCount int) {
+func (index *seatIndex) growClassCache(showCount int) {
+	c := &index.classCache
 	slotCount := len(c.slots)
 	if 2*c.usedCount >= slotCount && 2*slotCount <= maxClassSlotsPerShow*(showCount+spareClassShowCount) {
 		slotCount = max(2*slotCount, 1<<bits.Len(uint(minClassSlotsPerShow*showCount)))
-		c.slots, c.usedCount = make([]resolvedClass, slotCount), 0
+		index.discardedSize += len(c.slots) * int(unsafe.Sizeof(resolvedClass{}))
+		c.slots, c.usedCount = allocateSlice[resolvedClass](index, slotCount), 0
 	}
 }

@@ -2,10 +2,13 @@ package inventory
 
 import (
 	"bytes"
+	"reflect"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/platform/prefetch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
@@ -36,7 +39,7 @@ func (p machinePair) comparePrepare(events ...reservation.Event) []reservation.R
 		p.addRequest(event)
 	}
 	_, results := p.executePrepare()
-	p.general.seatIndex = seatIndex{}
+	p.general.resetSeatIndex()
 	p.general.AdvanceTime(int64(p.now), wire.LatestRulesVersion)
 	for index := range events {
 		expected := make([]reservation.Result, 1)
@@ -135,20 +138,82 @@ func TestCachedClassFollowsItsShow(t *testing.T) {
 	search(reservation.StatusShowNotFound, listTourSetup(7, pairSectionCount, pairSectionCapacity, 3)...)
 }
 
-func TestMoreClassesThanTheCacheHolds(t *testing.T) {
-	const showCount = minClassSlotCount/2/tourLevelCount + 100
+// searchEachShow holds two seats of one level in each of showCount shows.
+func (p machinePair) searchEachShow(showCount, level uint32) []reservation.Event {
+	var events []reservation.Event
+	for show := range showCount {
+		hold := reservation.NewHoldInShow(show, 2, p.drawID(), p.drawID(), 20)
+		events = append(events, hold.WithClass(getTourClass(level)))
+	}
+	if status := p.comparePrepare(events...)[showCount-1].Status; status != reservation.StatusOK {
+		p.Fatalf("status %v for level %d, expected OK", status, level)
+	}
+	return events
+}
+
+func TestClassCacheKeepsTheClassesOfManyShows(t *testing.T) {
+	const showCount, changedShow = 1000, 7
 	p := newMachinePair(t, 2)
 	for show := uint32(2); show < showCount; show++ {
 		p.comparePrepare(listTourSetup(show, tourLevelCount, 25, show)...)
 	}
+	var events []reservation.Event
 	for round := range uint32(2 * tourLevelCount) {
-		var events []reservation.Event
-		for show := range uint32(showCount) {
-			hold := reservation.NewHoldInShow(show, 2, p.drawID(), p.drawID(), 20)
-			events = append(events, hold.WithClass(getTourClass(round)))
+		events = append(events, p.searchEachShow(showCount, round)...)
+	}
+	p.comparePrepare(reservation.NewSetSectionRanking(changedShow, 1, reservation.SectionRanking{Rank: 1000}))
+	missCount := 0
+	for index := range events {
+		isCached := p.probeClass(&events[index]) != nil
+		if isCached && events[index].Show == changedShow {
+			t.Fatalf("event %d has a cached class after the change of its show", index)
 		}
-		if status := p.comparePrepare(events...)[showCount-1].Status; status != reservation.StatusOK {
-			t.Fatalf("status %v in round %d, expected OK", status, round)
+		missCount += int(toBit(!isCached))
+	}
+	if missCount > len(events)/100 {
+		t.Errorf("%d of %d events have no cached class, expected at most 1%%", missCount, len(events))
+	}
+}
+
+// TestMoreClassesThanTheCacheHolds makes keys that differ only in bytes that an event without FlagClass ignores.
+func TestMoreClassesThanTheCacheHolds(t *testing.T) {
+	const maxSlotCount = maxClassSlotsPerShow * (2 + spareClassShowCount)
+	p := newMachinePair(t, 2)
+	for number := range uint32(4 * maxSlotCount) {
+		event := reservation.NewLookupAvailability(number%2, 0)
+		id := makeID(number)
+		copy(event.UserData[:], id[:])
+		if resolved := p.resolveClass(&event); resolved.showIndex != p.findShow(event.Show) {
+			t.Fatalf("key %d has show index %d, expected %d", number, resolved.showIndex, p.findShow(event.Show))
+		}
+	}
+	if slotCount := len(p.seatIndex.classCache.slots); slotCount > maxSlotCount {
+		t.Errorf("the cache has %d slots, expected at most %d", slotCount, maxSlotCount)
+	}
+	p.searchEachShow(2, 1)
+}
+
+func TestDiscardedIndexesAreFreed(t *testing.T) {
+	p := newMachinePair(t, 2)
+	for resetCount := 0; resetCount < 2; {
+		initialSize := p.seatIndex.getUsedSize()
+		for range 200 {
+			p.discardIndexedSection(1)
+			p.getIndexedShow(p.findShow(0))
+		}
+		p.comparePrepare(reservation.NewHoldInShow(0, 2, p.drawID(), p.drawID(), 20).WithClass(getTourClass(1)))
+		size := p.seatIndex.getUsedSize()
+		if size > 2*maxDiscardedSize {
+			t.Fatalf("the index uses %d bytes, expected at most %d", size, 2*maxDiscardedSize)
+		}
+		resetCount += int(toBit(size < initialSize))
+	}
+}
+
+func TestIndexElementsFillWholeCacheLines(t *testing.T) {
+	for _, element := range []any{indexedSection{}, classCounter{}, indexedClass{}, resolvedClass{}} {
+		if size := reflect.TypeOf(element).Size(); size%prefetch.LineSize != 0 && strconv.IntSize == 64 {
+			t.Errorf("%T has %d bytes, expected a multiple of %d", element, size, prefetch.LineSize)
 		}
 	}
 }

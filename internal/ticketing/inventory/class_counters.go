@@ -1,23 +1,27 @@
 package inventory
 
 import (
-	"cmp"
 	"math/bits"
-	"slices"
+	"unsafe"
 
 	"github.com/palomar-seats/packlog/reservation"
 )
 
-// indexedSection is the part of the seatIndex for one seated section.
+// indexedSection is the part of the seatIndex for one seated section. It fills one cache line. Its counters, its groups
+// and its parts follow it in one allocation. See journal/10160-cheap-writes.md.
 type indexedSection struct {
-	// counterStorage backs counters in most sections, so that one step of the prefetcher covers a count.
-	counterStorage [3]classCounter
-	counters       []classCounter // In ascending order of code.
-	groups         []indexedGroup
-	parts          []counterPart // Ordered by counter, then by group.
-	// partIndexes has the indexes of parts, ordered by group.
-	partIndexes []uint32
-	_           [32]byte // The allocator aligns a whole number of cache lines.
+	groups       []indexedGroup
+	parts        []counterPart // Ordered by counter, then by group.
+	counterCount uint32
+	// hasWholeCounter says that the first counter has every seat. Its parts are then in no group's list.
+	hasWholeCounter bool
+	size            int // Of the allocation, in bytes.
+}
+
+// getCounters returns them in ascending order of code.
+func (indexed *indexedSection) getCounters() []classCounter {
+	return unsafe.Slice((*classCounter)(unsafe.Add(unsafe.Pointer(indexed), unsafe.Sizeof(*indexed))),
+		indexed.counterCount)
 }
 
 // seatStates describes the slots of one group. A seat without a bit is held.
@@ -27,13 +31,17 @@ type seatStates struct {
 }
 
 type indexedGroup struct {
-	seatStates
-	gapBefore          uint64
-	firstPart, partEnd uint32 // A range of partIndexes.
+	free, gapBefore, sold, blocked uint64
+	earliestExpiry                 uint32
+	firstPart                      uint32 // 1 + the index of the first element of the group's list of parts, or 0.
+}
+
+func (group *indexedGroup) getStates() seatStates {
+	return seatStates{group.free, group.sold, group.blocked, group.earliestExpiry}
 }
 
 // classCounter counts the seats of a section that a best available hold with code selects. So price level 0 stands
-// for all levels, and a seat with a level is in two counters.
+// for all levels, and a seat with a level is in two counters. It fills one cache line.
 type classCounter struct {
 	code reservation.ClassCode
 	// blockBound is an upper bound of the longest block, of which at most reservation.MaxQuantity seats count. A failed
@@ -45,20 +53,27 @@ type classCounter struct {
 	firstPart, partEnd            uint32 // A range of parts.
 	sectionIndex                  uint32
 	leaves                        [orderingCount]uint16 // The counter's leaf in each of class.trees.
-	class                         *indexedClass         // nil until the show is indexed.
-	section                       *indexedSection
-	parts                         *counterPart // Element firstPart of section.parts.
+	// hasBounds is set by the first search. Until then no write maintains the blockBound of the counter or of a part.
+	hasBounds   bool
+	partsOffset uint32        // The distance in bytes from section to the counter's first part, for the prefetcher.
+	class       *indexedClass // nil until the show is indexed.
+	section     *indexedSection
 }
 
 // counterPart has the seats of one counter in one group.
 type counterPart struct {
-	seats          uint64
-	group, counter uint16
+	seats uint64
+	// links has the index of the counter in its low classBitCount bits, and the next indexedGroup.firstPart above.
+	links uint32
+	group uint16
 	// blockBound is that of the blocks that start in the part.
 	blockBound uint8
 	// singleSeatQuantity, unless it is 0, leaves a single seat in each of those blocks that it fits.
 	singleSeatQuantity uint8
 }
+
+func (part *counterPart) getCounterIndex() uint32 { return part.links % (1 << classBitCount) }
+func (part *counterPart) getNextPart() uint32     { return part.links >> classBitCount }
 
 // mayFit reports false only if no block that starts in the part fits quantity seats without leaving a single one.
 func (part *counterPart) mayFit(quantity uint8) bool {
@@ -95,107 +110,67 @@ func (m *Machine) readGroupStates(source sectionGroup) (states seatStates) {
 	return states
 }
 
-// getIndexedSection indexes a seated section, unless it is indexed.
-func (m *Machine) getIndexedSection(sectionIndex uint32) *indexedSection {
-	if indexed := getOptional(m.seatIndex.sections, sectionIndex); indexed != nil {
-		return indexed
-	}
-	indexed := m.buildIndexedSection(sectionIndex)
-	m.seatIndex.sections = setOptional(m.seatIndex.sections, sectionIndex, indexed)
-	return indexed
-}
-
-// classPart is a counterPart whose counter does not exist yet.
-type classPart struct {
-	seats    uint64
-	code     reservation.ClassCode
-	group    uint16
-	position uint32 // In indexedSection.partIndexes.
-}
-
-// appendClassParts appends the parts of one group of s.
-func (m *Machine) appendClassParts(parts []classPart, s *section, group uint32) []classPart {
-	const classMask = 1<<classBitCount - 1
-	existingBits := uint64(1)<<min(s.Capacity-group*groupSize, groupSize) - 1
-	if !s.HasClasses {
-		return append(parts, classPart{existingBits, 0, uint16(group), uint32(len(parts))})
-	}
-	for _, mask := range [...]reservation.ClassCode{classMask &^ reservation.ClassPriceLevelMask, classMask} {
-		for remaining := existingBits; remaining != 0; {
-			seat := group*groupSize + uint32(bits.TrailingZeros64(remaining))
-			code := m.getSeatClass(s, seat) & mask
-			seats := m.findSelectedSeats(s, seat, classFilter{code, mask})
-			if mask != classMask || code.GetPriceLevelNumber() != 0 {
-				parts = append(parts, classPart{seats, code, uint16(group), uint32(len(parts))})
-			}
-			remaining &^= seats
-		}
-	}
-	return parts
-}
-
-func (m *Machine) buildIndexedSection(sectionIndex uint32) *indexedSection {
-	s := m.sections.get(sectionIndex)
-	indexed := &indexedSection{groups: make([]indexedGroup, roundUp(s.Capacity, groupSize)/groupSize)}
-	parts := make([]classPart, 0, 3*len(indexed.groups))
-	for group := range uint32(len(indexed.groups)) {
-		firstPart := uint32(len(parts))
-		parts = m.appendClassParts(parts, s, group)
-		indexed.groups[group] = indexedGroup{
-			gapBefore: m.slotGroups.get(s.FirstSlot/groupSize + group).GapBefore,
-			firstPart: firstPart, partEnd: uint32(len(parts)),
-		}
-	}
-	slices.SortFunc(parts, func(first, second classPart) int {
-		return cmp.Or(cmp.Compare(first.code, second.code), cmp.Compare(first.group, second.group))
-	})
-	indexed.parts, indexed.partIndexes = make([]counterPart, len(parts)), make([]uint32, len(parts))
-	indexed.counters = indexed.counterStorage[:0]
-	for index, part := range parts {
-		if index == 0 || part.code != parts[index-1].code {
-			indexed.counters = append(indexed.counters, classCounter{
-				code: part.code, firstPart: uint32(index), sectionIndex: sectionIndex, section: indexed,
-				parts: &indexed.parts[index],
-			})
-		}
-		counterIndex := len(indexed.counters) - 1
-		indexed.counters[counterIndex].capacity += countBits(part.seats)
-		indexed.counters[counterIndex].partEnd = uint32(index + 1)
-		indexed.parts[index] = counterPart{seats: part.seats, group: part.group, counter: uint16(counterIndex)}
-		indexed.partIndexes[part.position] = uint32(index)
-	}
-	for group := range uint32(len(indexed.groups)) {
-		indexed.setSeatStates(group, m.readGroupStates(sectionGroup{sectionIndex, group}))
-	}
-	return indexed
-}
-
 func countBits(value uint64) uint32 { return uint32(bits.OnesCount64(value)) }
 
 // setSeatStates updates a group, its counters and their trees.
 func (indexed *indexedSection) setSeatStates(groupIndex uint32, states seatStates) {
-	group := &indexed.groups[groupIndex]
-	old := group.seatStates
-	group.seatStates = states
-	for _, partIndex := range indexed.partIndexes[group.firstPart:group.partEnd] {
-		part := &indexed.parts[partIndex]
-		counter, seats := &indexed.counters[part.counter], part.seats
-		freeCount, blockBound, earliestExpiry := counter.getFreeCount(), counter.blockBound, counter.earliestExpiry
-		if changedSeats := (states.free ^ old.free) & seats; changedSeats != 0 {
-			counter.free += countBits(states.free&seats) - countBits(old.free&seats)
-			indexed.updateBlockBounds(counter, partIndex, changedSeats)
-		}
-		changesUnsold := ((states.sold^old.sold)|(states.blocked^old.blocked))&seats != 0
-		if changesUnsold {
-			counter.sold += countBits(states.sold&seats) - countBits(old.sold&seats)
-			counter.blocked += countBits(states.blocked&seats) - countBits(old.blocked&seats)
-		}
-		counter.earliestExpiry = getEarlier(earliestExpiry, states.earliestExpiry)
-		if counter.treeMask != 0 && (changesUnsold || counter.blockBound != blockBound ||
-			counter.getFreeCount() != freeCount || counter.earliestExpiry != earliestExpiry) {
-			counter.updateTrees()
+	group, counters := &indexed.groups[groupIndex], indexed.getCounters()
+	old := group.getStates()
+	group.free, group.sold, group.blocked, group.earliestExpiry = states.free, states.sold, states.blocked,
+		states.earliestExpiry
+	if indexed.hasWholeCounter {
+		counters[0].countChange(groupIndex, getExistingSeats(counters[0].capacity, groupIndex), &old, group)
+	}
+	for next := group.firstPart; next != 0; {
+		part := &indexed.parts[next-1]
+		counters[part.getCounterIndex()].countChange(next-1, part.seats, &old, group)
+		next = part.getNextPart()
+	}
+}
+
+// getExistingSeats returns the seats of a group that are below capacity.
+func getExistingSeats(capacity, group uint32) uint64 { return 1<<(capacity-group*groupSize) - 1 }
+
+// countChange follows a change of the group of one of the counter's parts.
+func (counter *classCounter) countChange(partIndex uint32, seats uint64, old *seatStates, group *indexedGroup) {
+	freeCount, unsoldCount := counter.getFreeCount(), counter.getUnsoldCount()
+	blockBound, earliestExpiry := counter.blockBound, counter.earliestExpiry
+	counter.free += countBits(group.free&seats) - countBits(old.free&seats)
+	counter.sold += countBits(group.sold&seats) - countBits(old.sold&seats)
+	counter.blocked += countBits(group.blocked&seats) - countBits(old.blocked&seats)
+	counter.earliestExpiry = getEarlier(earliestExpiry, group.earliestExpiry)
+	if !counter.hasBounds {
+		return
+	}
+	if changedSeats := (group.free ^ old.free) & seats; changedSeats != 0 {
+		counter.section.updateBlockBounds(counter, partIndex, changedSeats)
+	}
+	if uint32((counter.blockBound^blockBound)|(counter.getFreeCount()^freeCount)|
+		(counter.getUnsoldCount()^unsoldCount))|(counter.earliestExpiry^earliestExpiry) != 0 {
+		counter.updateTrees()
+	}
+}
+
+// ensureBounds precedes the first use of a blockBound.
+func (counter *classCounter) ensureBounds() {
+	if !counter.hasBounds {
+		counter.initializeBounds()
+	}
+}
+
+func (counter *classCounter) initializeBounds() {
+	indexed := counter.section
+	for index := counter.firstPart; index < counter.partEnd; index++ {
+		if part := &indexed.parts[index]; indexed.groups[part.group].free&part.seats != 0 {
+			part.blockBound, counter.blockBound = reservation.MaxQuantity, reservation.MaxQuantity
 		}
 	}
+	counter.hasBounds = true
+}
+
+// getUnsoldCount counts at most reservation.MaxQuantity free and held seats.
+func (counter *classCounter) getUnsoldCount() uint8 {
+	return uint8(min(counter.capacity-counter.sold-counter.blocked, reservation.MaxQuantity))
 }
 
 // getFreeCount counts at most reservation.MaxQuantity seats.
@@ -222,17 +197,17 @@ func (indexed *indexedSection) updateBlockBounds(counter *classCounter, partInde
 	}
 	for index := firstPart; index < partEnd; index++ {
 		changed := &indexed.parts[index]
-		changed.blockBound, changed.singleSeatQuantity = max(changed.blockBound, bound), 0
+		changed.blockBound, changed.singleSeatQuantity = getLarger(changed.blockBound, bound), 0
 	}
 	if group.free&changedSeats != 0 {
-		counter.blockBound = max(counter.blockBound, bound)
+		counter.blockBound = getLarger(counter.blockBound, bound)
 		counter.lowerFirstLeaves(bound)
 	}
 }
 
 // findCounter returns nil if code selects no seat of the section.
 func (indexed *indexedSection) findCounter(code reservation.ClassCode) *classCounter {
-	counters, index := indexed.counters, 0
+	counters, index := indexed.getCounters(), 0
 	for count := len(counters); count > 1; count -= count / 2 {
 		index += count / 2 & -int(toBit(counters[index+count/2].code <= code))
 	}
@@ -287,8 +262,7 @@ func (counter *classCounter) addTo(total *reservation.Availability) {
 // accessible selects the accessible seats too.
 func (indexed *indexedSection) selectCounters(code reservation.ClassCode) (counters [2]*classCounter) {
 	counters[0] = indexed.findCounter(code)
-	last := len(indexed.counters) - 1
-	if last >= 0 && indexed.counters[last].code&^code >= reservation.ClassAccessible {
+	if all := indexed.getCounters(); len(all) != 0 && all[len(all)-1].code&^code >= reservation.ClassAccessible {
 		counters[1] = indexed.findCounter(code | reservation.ClassAccessible)
 	}
 	return counters
@@ -305,6 +279,7 @@ func (m *Machine) countIndexedSeats(result *reservation.Result, code reservation
 
 // findBlock is findAdjacentSeats among the seats of a refreshed counter.
 func (indexed *indexedSection) findBlock(counter *classCounter, quantity uint8) (firstSeat uint32, isFound bool) {
+	counter.ensureBounds()
 	if counter.blockBound < quantity || counter.free < uint32(quantity) {
 		return 0, false
 	}
@@ -321,7 +296,7 @@ func (indexed *indexedSection) findBlock(counter *classCounter, quantity uint8) 
 		if part.blockBound >= quantity && fallbackIndex < 0 {
 			fallbackIndex = index
 		}
-		blockBound = max(blockBound, part.blockBound)
+		blockBound = getLarger(blockBound, part.blockBound)
 	}
 	if fallbackIndex >= 0 {
 		return indexed.findBlockInPart(parts, fallbackIndex, quantity, fitAny)
@@ -339,7 +314,7 @@ func (indexed *indexedSection) findBlockInPart(
 	part, group := &parts[index], &indexed.groups[parts[index].group]
 	free := group.free & part.seats
 	previousFree := free << 1
-	if index > 0 && parts[index-1].group+1 == part.group {
+	if free&^group.gapBefore&1 != 0 && index > 0 && parts[index-1].group+1 == part.group {
 		previousFree |= indexed.groups[part.group-1].free & parts[index-1].seats >> (groupSize - 1)
 	}
 	continuations, longest := free&previousFree&^group.gapBefore, 0

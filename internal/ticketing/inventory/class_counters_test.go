@@ -21,8 +21,8 @@ func TestBlockBoundsMatchANewIndex(t *testing.T) {
 				m.setSlot(sectionIndex, seat, value)
 			}
 			rebuilt, quantity := m.buildIndexedSection(sectionIndex), uint8(1+m.random.IntN(1<<m.random.IntN(7)))
-			seat, isFound := indexed.findBlock(&indexed.counters[0], quantity)
-			expectedSeat, isExpected := rebuilt.findBlock(&rebuilt.counters[0], quantity)
+			seat, isFound := indexed.findBlock(&indexed.getCounters()[0], quantity)
+			expectedSeat, isExpected := rebuilt.findBlock(&rebuilt.getCounters()[0], quantity)
 			if seat != expectedSeat || isFound != isExpected {
 				t.Fatalf("rowLength %d, step %d: findBlock(%d) = %d, %v, expected %d, %v", rowLength, step, quantity,
 					seat, isFound, expectedSeat, isExpected)

@@ -36,7 +36,7 @@ func (m *Machine) appendPoolRows(rows []classRow, s *section) []classRow {
 // counter of all levels, which precedes the others.
 func (m *Machine) appendSeatRows(rows []classRow) []classRow {
 	var totalRows [2][reservation.MaxAllocationCount]int
-	counters, firstRow := m.getIndexedSection(m.lastSection).counters, len(rows)
+	counters, firstRow := m.getIndexedSection(m.lastSection).getCounters(), len(rows)
 	for index := range counters {
 		row := classRow{Class: counters[index].code}
 		m.addCounts(&row.Availability, &counters[index])

@@ -93,7 +93,7 @@ func TestMassExpiryRefreshesOnlyTheSearchedSection(t *testing.T) {
 		newShowHold(2, alice).WithPriceLevels(silverLevel).WithSectionRange(100, 150))
 	refreshedCount := 0
 	for _, indexed := range h.machine.seatIndex.sections[1:] {
-		refreshedCount += int(toBit(indexed.counters[0].free != 0))
+		refreshedCount += int(toBit(indexed.getCounters()[0].free != 0))
 	}
 	if refreshedCount != 2 {
 		t.Errorf("%d sections have free seats in the index, expected the swept and the searched one", refreshedCount)

@@ -162,7 +162,7 @@ func New(store *statestore.Store, limits Limits) *Machine {
 // ReloadState discards derived state after the store was reset or loaded.
 func (m *Machine) ReloadState() {
 	m.setListCopies(nil) // Their next steps start again.
-	m.seatIndex = seatIndex{}
+	m.resetSeatIndex()
 	m.rebuildLossFilter()
 	m.publishAllNames()
 	m.resetDerivedState()
@@ -187,8 +187,9 @@ func (m *Machine) BeginPrepare(prepare packlog.PrepareInfo) {
 func (m *Machine) AdvanceTime(timestamp int64, rulesVersion wire.RulesVersion) {
 	m.rulesVersion = rulesVersion
 	timestamp = min(max(timestamp, 0), maxSecond*int64(time.Second))
-	if timestamp/int64(time.Second) < int64(m.now) {
-		m.seatIndex = seatIndex{} // A read after ReloadState has used the time of the discarded state.
+	// If the time decreases, a read after ReloadState has used that of the discarded state.
+	if timestamp/int64(time.Second) < int64(m.now) || m.seatIndex.isMostlyDiscarded() {
+		m.resetSeatIndex()
 	}
 	m.now = uint32(timestamp / int64(time.Second))
 	m.nowCeiling = uint32((timestamp + int64(time.Second) - 1) / int64(time.Second))

@@ -1,7 +1,6 @@
 package inventory
 
 import (
-	"math/bits"
 	"unsafe"
 
 	"github.com/palomar-seats/packlog/internal/platform/prefetch"
@@ -15,9 +14,7 @@ type predictionHint struct {
 	class                  *indexedClass
 	counter                *classCounter
 	showIndex, eventOffset uint32
-	// partIndex is that of the first part of counter that may have the block.
-	partIndex uint32
-	quantity  uint8
+	quantity               uint8
 }
 
 // groupHint is a group whose seats will change.
@@ -28,11 +25,11 @@ type groupHint struct {
 
 type predictionHints struct {
 	// These have offsets of events.
-	classEvents, classSlots            hintList[uint32]
-	searchedSections                   hintList[seatHint]
-	classes, counters, parts, blocks   hintList[predictionHint]
-	changedCounters                    hintList[*classCounter]
-	changedSections, changedSeatGroups hintList[groupHint]
+	classEvents, classSlots  hintList[uint32]
+	searchedSections         hintList[seatHint]
+	classes, counters, parts hintList[predictionHint]
+	changedCounters          hintList[*classCounter]
+	changedSections          hintList[groupHint]
 }
 
 // viewHintedEvent returns nil for some offsets that are left from an earlier prepare, and any bytes for the others.
@@ -55,15 +52,12 @@ func (m *Machine) prefetchClassSlots() {
 
 func (m *Machine) advanceSearchSteps() {
 	p, cache := m.prefetcher, &m.seatIndex.classCache
-	for _, hint := range p.blocks.takeAll() {
-		m.prefetchBlock(&hint)
-	}
 	for _, hint := range p.parts.takeAll() {
 		m.prefetchFirstGroup(hint)
 	}
 	for _, hint := range p.counters.takeAll() {
 		m.prefetchSection(hint.counter.sectionIndex)
-		p.queue.AddRange(prefetch.GetAddress(hint.counter.section), unsafe.Sizeof(indexedSection{}))
+		hint.counter.section.queueCounters(&p.queue)
 		p.prefetchParts(hint)
 	}
 	for _, seats := range p.searchedSections.takeAll() {
@@ -107,7 +101,7 @@ func (m *Machine) prefetchSearchedSection(seats seatHint) {
 			code = entry.getFirstCode()
 		}
 	}
-	if counter := indexed.findCounter(code); counter != nil && counter.blockBound >= uint8(event.Quantity) {
+	if counter := indexed.findCounter(code); counter != nil && counter.free >= uint32(event.Quantity) {
 		p.prefetchParts(predictionHint{counter: counter, quantity: uint8(event.Quantity)})
 		m.prefetchCustomer(m.sections.get(seats.index).Show, seats.eventOffset)
 	}
@@ -119,7 +113,8 @@ const maxPredictedPartCount = 12
 func (p *prefetcher) prefetchParts(hint predictionHint) {
 	counter := hint.counter
 	count := min(counter.partEnd-counter.firstPart, maxPredictedPartCount)
-	p.queue.AddShortRange(prefetch.GetAddress(counter.parts), uintptr(count)*unsafe.Sizeof(counterPart{}))
+	p.queue.AddShortRange(prefetch.GetAddress(counter.section)+uintptr(counter.partsOffset),
+		uintptr(count)*unsafe.Sizeof(counterPart{}))
 	p.parts.add(hint)
 }
 
@@ -130,32 +125,17 @@ func (m *Machine) prefetchFirstGroup(hint predictionHint) {
 	for index := counter.firstPart; index < min(counter.partEnd, counter.firstPart+maxPredictedPartCount); index++ {
 		if part := &indexed.parts[index]; part.mayFit(hint.quantity) {
 			group := uint32(part.group)
-			p.queue.AddShortRange(prefetch.GetElementAddress(indexed.groups, group-1), 3*unsafe.Sizeof(indexedGroup{}))
-			p.queue.Add(prefetch.GetElementAddress(indexed.partIndexes, 2*group))
-			p.changedSeatGroups.add(groupHint{indexed, group})
-			hint.partIndex = index
-			p.blocks.add(hint)
+			p.queue.AddShortRange(prefetch.GetElementAddress(indexed.groups, group-1), 5*unsafe.Sizeof(indexedGroup{}))
+			p.prefetchChangedCounters(groupHint{indexed, group})
 			return
 		}
 	}
 }
 
-// prefetchBlock loads the slots of the first block that is long enough in the part of hint.
-func (m *Machine) prefetchBlock(hint *predictionHint) {
-	indexed := hint.counter.section
-	part := &indexed.parts[hint.partIndex]
-	starts := indexed.groups[part.group].free & part.seats
-	starts &= starts>>min(hint.quantity-1, 1) | 1<<(groupSize-1)
-	starts &= starts>>min((hint.quantity-1)/2, 2) | 3<<(groupSize-2)
-	seat := uint32(part.group)*groupSize + uint32(bits.TrailingZeros64(starts))
-	address := m.slots.getAddress(m.sections.get(hint.counter.sectionIndex).FirstSlot + seat)
-	m.prefetcher.queue.AddPair(address, uintptr(hint.quantity-1)*unsafe.Sizeof(slot{}))
-}
-
 // prefetchIndexedGroup follows prefetchSection by a round.
 func (m *Machine) prefetchIndexedGroup(changed sectionGroup) {
 	if indexed := getOptional(m.seatIndex.sections, changed.sectionIndex); indexed != nil {
-		m.prefetcher.queue.AddRange(prefetch.GetAddress(indexed), unsafe.Sizeof(*indexed))
+		indexed.queueCounters(&m.prefetcher.queue)
 		m.prefetcher.changedSections.add(groupHint{indexed, changed.group})
 	}
 }
@@ -165,29 +145,41 @@ func (p *prefetcher) advanceGroupSteps() {
 	for _, counter := range p.changedCounters.takeAll() {
 		counter.queueTreePath(&p.queue)
 	}
-	for _, hint := range p.changedSeatGroups.takeAll() {
-		indexed, group := hint.indexed, &hint.indexed.groups[hint.group]
-		for _, partIndex := range indexed.partIndexes[group.firstPart:min(group.partEnd, group.firstPart+3)] {
-			p.queue.Add(prefetch.GetElementAddress(indexed.parts, max(partIndex, 2)-2))
-			p.queue.Add(prefetch.GetElementAddress(indexed.parts, partIndex+1))
-		}
-	}
 	for _, hint := range p.changedSections.takeAll() {
-		indexed := hint.indexed
-		p.queue.AddRange(prefetch.GetElementAddress(indexed.groups, hint.group), unsafe.Sizeof(indexedGroup{}))
-		p.queue.Add(prefetch.GetElementAddress(indexed.partIndexes, 2*hint.group)) // Most groups have two parts.
-		p.changedSeatGroups.addIf(int(hint.group) < len(indexed.groups), hint)
-		for index := range indexed.counterStorage {
-			counter := &indexed.counterStorage[index]
-			p.queue.AddIf(counter.treeMask != 0, prefetch.GetAddress(counter.class))
-			p.changedCounters.addIf(counter.treeMask != 0, counter)
+		p.queue.AddPair(prefetch.GetElementAddress(hint.indexed.groups, hint.group), unsafe.Sizeof(indexedGroup{})-1)
+		p.prefetchChangedCounters(hint)
+	}
+}
+
+// prefetchedCounterCount is the number of counters that most sections do not exceed.
+const prefetchedCounterCount = 3
+
+// prefetchChangedCounters loads the part of a group in each of the first counters, and what else their change reads.
+func (p *prefetcher) prefetchChangedCounters(hint groupHint) {
+	indexed := hint.indexed
+	counters := indexed.getCounters()
+	for index := range min(len(counters), prefetchedCounterCount) {
+		counter := &counters[index]
+		if index == 0 && indexed.hasWholeCounter && !counter.hasBounds {
+			continue
+		}
+		// This assumes that the counter has the first groups of the section, or the last ones.
+		partCount := counter.partEnd - counter.firstPart
+		skippedCount := (uint32(len(indexed.groups)) - partCount) & -toBit(hint.group >= partCount)
+		part := prefetch.GetElementAddress(indexed.parts, counter.firstPart+hint.group-skippedCount)
+		p.queue.AddPair(part-2*unsafe.Sizeof(counterPart{}), 3*unsafe.Sizeof(counterPart{}))
+		if counter.treeMask != 0 {
+			class := prefetch.GetAddress(counter.class)
+			p.queue.AddPair(class, unsafe.Offsetof(counter.class.trees))
+			// The summary of a counter with many free seats rarely changes.
+			p.changedCounters.addIf(counter.free < 2*reservation.MaxQuantity, counter)
 		}
 	}
 }
 
 // queueTreePath adds the lower nodes that updateTrees changes in the tree by rank.
 func (counter *classCounter) queueTreePath(queue *prefetch.Queue) {
-	const levelCount = 5
+	const levelCount = 4
 	nodes := counter.class.trees[orderingByRank].nodes
 	leaf := uint32(len(nodes)/2) + uint32(counter.leaves[orderingByRank])
 	for level := range levelCount {
@@ -195,9 +187,8 @@ func (counter *classCounter) queueTreePath(queue *prefetch.Queue) {
 	}
 }
 
-// queueCounters reads no field.
+// queueCounters adds the section and its first counters. It reads no field.
 func (indexed *indexedSection) queueCounters(queue *prefetch.Queue) {
-	for offset := uintptr(0); offset < unsafe.Offsetof(indexed.groups); offset += prefetch.LineSize {
-		queue.Add(prefetch.GetAddress(indexed) + offset)
-	}
+	queue.AddShortRange(prefetch.GetAddress(indexed),
+		unsafe.Sizeof(*indexed)+prefetchedCounterCount*unsafe.Sizeof(classCounter{}))
 }

@@ -106,7 +106,7 @@ func (m *Machine) advanceSeatSteps() {
 	}
 	for _, seats := range p.sections[seatsSearched].takeAll() {
 		if indexed := getOptional(m.seatIndex.sections, seats.index); indexed != nil {
-			p.queue.AddRange(prefetch.GetAddress(indexed), unsafe.Sizeof(*indexed))
+			indexed.queueCounters(&p.queue)
 			p.searchedSections.add(seats)
 		}
 	}

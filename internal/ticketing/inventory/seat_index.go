@@ -1,6 +1,10 @@
 package inventory
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/palomar-seats/packlog/internal/storage/arraystore"
+)
 
 // seatIndex has the counters of each section by class (class_counters.go), and trees over them for each show
 // (show_trees.go). It is derived from the slots on first use and is in no checkpoint, so it differs between replicas.
@@ -11,6 +15,10 @@ type seatIndex struct {
 	shows      []*indexedShow    // By show index, likewise.
 	names      []*indexedNames   // By show index, likewise.
 	classCache classCache
+	// arena has the sections, the classes, their trees and the slots of classCache. It is nil until it is needed.
+	arena         *arraystore.Arena
+	discardedSize int         // The bytes of arena that are no longer in use.
+	partBuffer    []classPart // See buildIndexedSection.
 	// deferred is a change that the counters lack. It has seats only if isDeferring.
 	deferred    groupChange
 	isDeferring bool
@@ -29,6 +37,35 @@ type groupChange struct {
 }
 
 type sectionOfShow struct{ sectionIndex, showIndex uint32 }
+
+// allocateSlice returns zero elements that are valid until resetSeatIndex. They may point only to other such elements,
+// or to what the Machine keeps alive.
+func allocateSlice[T any](index *seatIndex, count int) []T {
+	if index.arena == nil {
+		index.arena = new(arraystore.Arena)
+	}
+	return arraystore.AllocateSlice[T](index.arena, count)
+}
+
+func (index *seatIndex) getUsedSize() int {
+	if index.arena == nil {
+		return 0
+	}
+	return index.arena.GetUsedSize()
+}
+
+// maxDiscardedSize is the size in bytes up to which a small seatIndex keeps discarded memory.
+const maxDiscardedSize = 16 << 20
+
+// isMostlyDiscarded reports whether a new seatIndex would cost less than building the discarded parts has.
+func (index *seatIndex) isMostlyDiscarded() bool {
+	return index.discardedSize > max(maxDiscardedSize, index.getUsedSize()/2)
+}
+
+// resetSeatIndex runs between requests. It also drops the hints of the prefetcher, which point into the arena.
+func (m *Machine) resetSeatIndex() {
+	m.prefetcher.predictionHints, m.seatIndex = predictionHints{}, seatIndex{}
+}
 
 // getOptional returns elements[index], or nil beyond the end.
 func getOptional[T any](elements []*T, index uint32) *T {
@@ -59,16 +96,16 @@ func (m *Machine) discardIndexedSection(sectionIndex uint32) {
 func (m *Machine) discardIndexes(changed sectionOfShow) {
 	index := &m.seatIndex
 	index.classCache.invalidateShow(changed.showIndex)
-	if getOptional(index.sections, changed.sectionIndex) != nil {
+	if indexed := getOptional(index.sections, changed.sectionIndex); indexed != nil {
+		index.discardedSize += indexed.size
 		index.sections[changed.sectionIndex] = nil
 	}
 	if getOptional(index.names, changed.showIndex) != nil {
 		index.names[changed.showIndex] = nil
 	}
 	if show := getOptional(index.shows, changed.showIndex); show != nil {
-		for _, class := range show.classes {
-			*class = indexedClass{} // The counters of the other sections still refer to it.
-		}
+		clear(show.classes) // The counters of the other sections still refer to them.
+		index.discardedSize += show.size
 		index.shows[changed.showIndex] = nil
 	}
 	if m.undo.isActive && !slices.Contains(index.changedSections, changed) {
@@ -127,7 +164,7 @@ func (m *Machine) updateIndexedGroup(changed sectionGroup, seatBits uint64, expi
 	if indexed == nil || int(changed.group) >= len(indexed.groups) { // A removed seat may have an expired hold.
 		return
 	}
-	states := indexed.groups[changed.group].seatStates
+	states := indexed.groups[changed.group].getStates()
 	states.free, states.sold, states.blocked = states.free&^seatBits, states.sold&^seatBits, states.blocked&^seatBits
 	states.addSeats(seatBits, expiry, m.now)
 	indexed.setSeatStates(changed.group, states)

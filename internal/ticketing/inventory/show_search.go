@@ -41,9 +41,9 @@ func (m *Machine) searchShow(indexed *indexedShow, search *showSearch) {
 		switch class := indexed.findClass(code); {
 		case class == nil:
 		case search.selection.ordering == orderingByRank && m.lacksBlock(&class.root, search.quantity):
-			search.rejected = mergeSummaries(&search.rejected, &class.root)
+			search.rejected = mergeSummaries(search.rejected, class.root)
 		default:
-			search.tree = indexed.getTree(class, search.selection.ordering)
+			search.tree = indexed.getTree(&m.seatIndex, class, search.selection.ordering)
 			search.firstLeaf, search.leafEnd = search.selection.findRange(search.tree.keys)
 			m.searchNode(search, 1, 0, len(search.tree.nodes)/2)
 		}
@@ -63,10 +63,10 @@ func (m *Machine) searchNode(search *showSearch, node, firstLeaf, leafCount int)
 	switch half := leafCount / 2; {
 	case max(firstLeaf, search.firstLeaf) >= min(leafEnd, search.leafEnd) || candidate > search.candidate:
 	case m.lacksBlock(summary, search.quantity) && firstLeaf >= search.firstLeaf && leafEnd <= search.leafEnd:
-		search.rejected = mergeSummaries(&search.rejected, summary)
+		search.rejected = mergeSummaries(search.rejected, *summary)
 	case leafCount == 1:
 		m.searchCounter(search, search.tree.counters[firstLeaf], candidate)
-		search.rejected = mergeSummaries(&search.rejected, summary)
+		search.rejected = mergeSummaries(search.rejected, *summary)
 	case nodes[2*node].firstPosition <= nodes[2*node+1].firstPosition:
 		m.searchNode(search, 2*node, firstLeaf, half)
 		m.searchNode(search, 2*node+1, firstLeaf+half, half)
@@ -111,7 +111,7 @@ func (counter *classCounter) lowerFirstLeaves(seatCount uint8) {
 
 func (class *indexedClass) resetFirstLeaves() {
 	for index := range class.firstCounters {
-		class.firstLeaves[index], class.firstCounters[index] = 0, class.members[0].counter
+		class.firstLeaves[index], class.firstCounters[index] = 0, class.trees[orderingByRank].counters[0]
 	}
 }
 

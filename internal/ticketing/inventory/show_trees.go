@@ -40,7 +40,7 @@ func (s *sectionSelection) findRange(keys []uint64) (first, end int) {
 
 // indexedShow is the part of the seatIndex for one show.
 type indexedShow struct {
-	classes []*indexedClass
+	classes []indexedClass
 	// classNumbers has 1 + the index into classes, or 0, for each getClassKey up to the highest of the show.
 	classNumbers []uint16
 	// sectionKeys has the keys of each seated section, best first. An index into it is a section's position.
@@ -48,6 +48,7 @@ type indexedShow struct {
 	orders      [orderingCount]sectionOrder // Each is empty until it is needed.
 	groupKeys   map[uint64]uint64           // By sectionRanking.GroupHash. No section has key 0.
 	pools       indexedPools
+	size        int // The bytes of seatIndex.arena that the classes and their trees use.
 }
 
 // indexedClass has the counters of a show that have one code.
@@ -64,7 +65,7 @@ type indexedClass struct {
 	firstCounters [maxHintedQuantity]*classCounter // Those of firstLeaves.
 	trees         [orderingCount]counterTree       // Each has no nodes until it is needed.
 	members       []classMember                    // In ascending order of position.
-	_             [32]byte                         // The allocator aligns a whole number of cache lines.
+	_             [32]byte                         // Each element of indexedShow.classes starts at a cache line.
 }
 
 type classMember struct {
@@ -84,27 +85,43 @@ type counterSummary struct {
 	// heldQuantities has bit q-1 if a counter has fewer than q free seats, but at least q unsold ones.
 	heldQuantities uint64
 	earliestExpiry uint32
-	// The maximums, of which at most reservation.MaxQuantity counts.
-	blockBound, freeCount uint8
-	firstPosition         uint16 // The minimum.
+	seatMaximums
+	firstPosition uint16 // The minimum.
 }
+
+// seatMaximums counts at most reservation.MaxQuantity seats. It is a type of its own, because the compiler keeps only a
+// struct of at most four fields in registers.
+type seatMaximums struct{ blockBound, freeCount uint8 }
 
 func (counter *classCounter) getSummary(position uint16) counterSummary {
 	freeCount := counter.getFreeCount()
 	return counterSummary{
-		heldQuantities: (1<<(counter.capacity-counter.sold-counter.blocked) - 1) &^ (1<<freeCount - 1),
-		earliestExpiry: counter.earliestExpiry, blockBound: min(counter.blockBound, freeCount), freeCount: freeCount,
-		firstPosition: position,
+		heldQuantities: (1<<counter.getUnsoldCount() - 1) &^ (1<<freeCount - 1),
+		earliestExpiry: counter.earliestExpiry,
+		seatMaximums:   seatMaximums{getSmaller(counter.blockBound, freeCount), freeCount},
+		firstPosition:  position,
 	}
 }
 
-func mergeSummaries(first, second *counterSummary) counterSummary {
+func mergeSummaries(first, second counterSummary) counterSummary {
 	return counterSummary{
 		heldQuantities: first.heldQuantities | second.heldQuantities,
 		earliestExpiry: getEarlier(first.earliestExpiry, second.earliestExpiry),
-		blockBound:     max(first.blockBound, second.blockBound), freeCount: max(first.freeCount, second.freeCount),
+		seatMaximums: seatMaximums{
+			getLarger(first.blockBound, second.blockBound), getLarger(first.freeCount, second.freeCount),
+		},
 		firstPosition: min(first.firstPosition, second.firstPosition),
 	}
+}
+
+// getLarger and getSmaller have no branch. The compiler has no conditional move for bytes.
+func getLarger(first, second uint8) uint8  { return uint8(max(uint32(first), uint32(second))) }
+func getSmaller(first, second uint8) uint8 { return uint8(min(uint32(first), uint32(second))) }
+
+// differsFrom ignores firstPosition, which is constant.
+func (summary *counterSummary) differsFrom(other counterSummary) bool {
+	return (summary.heldQuantities^other.heldQuantities)|uint64(summary.earliestExpiry^other.earliestExpiry)|
+		uint64((summary.blockBound^other.blockBound)|(summary.freeCount^other.freeCount)) != 0
 }
 
 // getRejection returns the status of a search for quantity seats that has failed in each counter.
@@ -127,12 +144,16 @@ func (counter *classCounter) updateTrees() {
 			continue
 		}
 		node := len(nodes)/2 + int(counter.leaves[ordering])
-		for summary := counter.getSummary(nodes[node].firstPosition); node != 0 && nodes[node] != summary; node /= 2 {
+		summary := counter.getSummary(nodes[node].firstPosition)
+		for ; node > 1 && nodes[node].differsFrom(summary); node /= 2 {
 			nodes[node] = summary
-			summary = mergeSummaries(&summary, &nodes[node^1])
+			summary = mergeSummaries(summary, nodes[node^1])
 		}
-		if node == 0 && ordering == orderingByRank {
-			counter.class.root = nodes[1]
+		if node != 1 || !nodes[1].differsFrom(summary) {
+			continue
+		}
+		if nodes[1] = summary; ordering == orderingByRank {
+			counter.class.root = summary
 			counter.class.writes.AddKey(counter.class.getKey())
 		}
 	}
@@ -159,6 +180,7 @@ func (m *Machine) buildIndexedShow(showIndex uint32) *indexedShow {
 	slices.Sort(rankedIDs) // The subtraction has made rank 0 the highest value.
 	indexed := &indexedShow{sectionKeys: make([][orderingCount]uint64, len(rankedIDs)), groupKeys: map[uint64]uint64{}}
 	indexed.pools = m.buildIndexedPools(showIndex)
+	var members [][]classMember // By class.
 	for position, rankedID := range rankedIDs {
 		sectionIndex := m.findSectionIndex(showIndex, uint32(rankedID))
 		groupHash := m.sectionRankings.get(sectionIndex).GroupHash
@@ -168,11 +190,12 @@ func (m *Machine) buildIndexedShow(showIndex uint32) *indexedShow {
 		indexed.sectionKeys[position] = [orderingCount]uint64{
 			orderingByID: uint64(uint32(rankedID)), orderingByGroup: indexed.groupKeys[groupHash],
 		}
-		counters := m.getIndexedSection(sectionIndex).counters
+		counters := m.getIndexedSection(sectionIndex).getCounters()
 		for index := range counters {
-			indexed.addMember(classMember{&counters[index], uint16(position)})
+			members = indexed.addMember(members, classMember{&counters[index], uint16(position)})
 		}
 	}
+	indexed.createClasses(&m.seatIndex, members)
 	return indexed
 }
 
@@ -182,18 +205,33 @@ func getClassKey(code reservation.ClassCode) int {
 	return int(kind*(reservation.MaxPriceLevelCount+1) + code.GetPriceLevelNumber())
 }
 
-func (indexed *indexedShow) addMember(member classMember) {
+// addMember returns the members of each class with this one.
+func (indexed *indexedShow) addMember(members [][]classMember, member classMember) [][]classMember {
 	key := getClassKey(member.counter.code)
 	indexed.classNumbers = append(indexed.classNumbers, make([]uint16, max(0, key+1-len(indexed.classNumbers)))...)
 	if indexed.classNumbers[key] == 0 {
-		root := counterSummary{blockBound: reservation.MaxQuantity}
-		code := member.counter.code
-		hasPools := indexed.pools.hasClass(code, 1<<code.GetPriceLevelNumber())
-		indexed.classes = append(indexed.classes, &indexedClass{root: root, hasPools: hasPools})
-		indexed.classNumbers[key] = uint16(len(indexed.classes))
+		members = append(members, nil)
+		indexed.classNumbers[key] = uint16(len(members))
 	}
-	class := indexed.classes[indexed.classNumbers[key]-1]
-	class.members, member.counter.class, member.counter.treeMask = append(class.members, member), class, 0
+	index := indexed.classNumbers[key] - 1
+	members[index] = append(members[index], member)
+	return members
+}
+
+func (indexed *indexedShow) createClasses(index *seatIndex, members [][]classMember) {
+	initialSize := index.getUsedSize()
+	indexed.classes = allocateSlice[indexedClass](index, len(members))
+	for classIndex, classMembers := range members {
+		class, code := &indexed.classes[classIndex], classMembers[0].counter.code
+		class.root.blockBound = reservation.MaxQuantity
+		class.hasPools = indexed.pools.hasClass(code, 1<<code.GetPriceLevelNumber())
+		class.members = allocateSlice[classMember](index, len(classMembers))
+		copy(class.members, classMembers)
+		for _, member := range classMembers {
+			member.counter.class, member.counter.treeMask = class, 0
+		}
+	}
+	indexed.size = index.getUsedSize() - initialSize
 }
 
 // resolveSelection sets the keys of a group, and reports whether selection has a seated section.
@@ -238,12 +276,14 @@ func (indexed *indexedShow) findClass(code reservation.ClassCode) *indexedClass 
 	if key >= len(indexed.classNumbers) || indexed.classNumbers[key] == 0 {
 		return nil
 	}
-	return indexed.classes[indexed.classNumbers[key]-1]
+	return &indexed.classes[indexed.classNumbers[key]-1]
 }
 
-func (indexed *indexedShow) getTree(class *indexedClass, ordering ordering) *counterTree {
+func (indexed *indexedShow) getTree(index *seatIndex, class *indexedClass, ordering ordering) *counterTree {
 	if class.trees[ordering].nodes == nil {
-		class.trees[ordering] = indexed.buildTree(class.members, ordering)
+		initialSize := index.getUsedSize()
+		class.trees[ordering] = indexed.buildTree(index, class.members, ordering)
+		indexed.size += index.getUsedSize() - initialSize
 		if ordering == orderingByRank {
 			class.root = class.trees[ordering].nodes[1]
 			class.resetFirstLeaves()
@@ -252,7 +292,7 @@ func (indexed *indexedShow) getTree(class *indexedClass, ordering ordering) *cou
 	return &class.trees[ordering]
 }
 
-func (indexed *indexedShow) buildTree(members []classMember, ordering ordering) counterTree {
+func (indexed *indexedShow) buildTree(index *seatIndex, members []classMember, ordering ordering) counterTree {
 	if ordering != orderingByRank {
 		counters := make([]*classCounter, len(indexed.sectionKeys)) // By position.
 		for _, member := range members {
@@ -267,17 +307,21 @@ func (indexed *indexedShow) buildTree(members []classMember, ordering ordering) 
 	}
 	leafCount := 1 << bits.Len(uint(len(members)-1))
 	tree := counterTree{
-		nodes:    slices.Repeat([]counterSummary{{firstPosition: math.MaxUint16}}, 2*leafCount),
-		counters: make([]*classCounter, len(members)), keys: make([]uint64, len(members)),
+		nodes:    allocateSlice[counterSummary](index, 2*leafCount),
+		counters: allocateSlice[*classCounter](index, len(members)), keys: allocateSlice[uint64](index, len(members)),
+	}
+	for leaf := len(members); leaf < leafCount; leaf++ {
+		tree.nodes[leafCount+leaf].firstPosition = math.MaxUint16
 	}
 	for leaf, member := range members {
+		member.counter.ensureBounds()
 		member.counter.leaves[ordering] = uint16(leaf)
 		member.counter.treeMask |= 1 << ordering
 		tree.nodes[leafCount+leaf] = member.counter.getSummary(member.position)
 		tree.counters[leaf], tree.keys[leaf] = member.counter, indexed.sectionKeys[member.position][ordering]
 	}
 	for node := leafCount - 1; node != 0; node-- {
-		tree.nodes[node] = mergeSummaries(&tree.nodes[2*node], &tree.nodes[2*node+1])
+		tree.nodes[node] = mergeSummaries(tree.nodes[2*node], tree.nodes[2*node+1])
 	}
 	return tree
 }
