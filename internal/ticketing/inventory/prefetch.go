@@ -19,6 +19,8 @@ const (
 	maxRoundCount, lookupRoundCount = 9, 4
 	// maxPrefetchedSeatCount bounds the hints for one event.
 	maxPrefetchedSeatCount = 8
+	// maxCachedIndexSize is in bytes.
+	maxCachedIndexSize, maxCachedShowCount = 384 << 10, 128
 )
 
 // hintList is the input of a step. A hint may be stale or wrong, but an index is within its table. A list that
@@ -57,6 +59,8 @@ type prefetcher struct {
 	commandScanner
 	// groupOffset is that of the first command of the latest group, for which roundCount rounds have run.
 	groupOffset, roundCount int
+	// Without these, the seatIndex and the shows stay in the CPU cache, and their steps would only cost time.
+	hasLargeIndex, hasManyShows bool
 
 	reservations, customers, tombstones, poolExpiries chainHints
 	ownerHints
@@ -79,6 +83,8 @@ func (m *Machine) BeginPrefetch(commands []byte) {
 	p := m.prefetcher
 	p.commandScanner, p.groupOffset, p.roundCount = commandScanner{commands: commands}, 0, maxRoundCount
 	p.areChangesCached = false
+	p.hasLargeIndex = m.seatIndex.getUsedSize() > maxCachedIndexSize
+	p.hasManyShows = m.shows.getEntryCount() > maxCachedShowCount
 }
 
 // PrefetchAhead precedes every few batches. offset is that of the next batch in the argument of BeginPrefetch.

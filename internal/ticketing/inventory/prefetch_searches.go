@@ -1,6 +1,7 @@
 package inventory
 
 import (
+	"math/bits"
 	"unsafe"
 
 	"github.com/palomar-seats/packlog/internal/platform/prefetch"
@@ -14,6 +15,7 @@ type predictionHint struct {
 	class                  *indexedClass
 	counter                *classCounter
 	showIndex, eventOffset uint32
+	partIndex              uint32 // That of the first part of counter that may have the block.
 	quantity               uint8
 }
 
@@ -25,11 +27,11 @@ type groupHint struct {
 
 type predictionHints struct {
 	// These have offsets of events.
-	classEvents, classSlots  hintList[uint32]
-	searchedSections         hintList[seatHint]
-	classes, counters, parts hintList[predictionHint]
-	changedCounters          hintList[*classCounter]
-	changedSections          hintList[groupHint]
+	classEvents, classSlots          hintList[uint32]
+	searchedSections                 hintList[seatHint]
+	classes, counters, parts, blocks hintList[predictionHint]
+	changedCounters                  hintList[*classCounter]
+	changedSections                  hintList[groupHint]
 }
 
 // viewHintedEvent returns nil for some offsets that are left from an earlier prepare, and any bytes for the others.
@@ -52,6 +54,9 @@ func (m *Machine) prefetchClassSlots() {
 
 func (m *Machine) advanceSearchSteps() {
 	p, cache := m.prefetcher, &m.seatIndex.classCache
+	for _, hint := range p.blocks.takeAll() {
+		m.prefetchBlock(&hint)
+	}
 	for _, hint := range p.parts.takeAll() {
 		m.prefetchFirstGroup(hint)
 	}
@@ -64,12 +69,13 @@ func (m *Machine) advanceSearchSteps() {
 		m.prefetchSearchedSection(seats)
 	}
 	for _, hint := range p.classes.takeAll() {
-		if hint.class.root.blockBound >= hint.quantity {
-			if hint.counter = hint.class.getFirstCounter(hint.quantity); hint.counter != nil {
-				p.queue.Add(prefetch.GetAddress(hint.counter))
-				p.counters.add(hint)
-				m.prefetchCustomer(hint.showIndex, hint.eventOffset)
-			}
+		if hint.class.root.blockBound < hint.quantity {
+			continue
+		}
+		m.prefetchCustomer(hint.showIndex, hint.eventOffset)
+		if hint.counter = hint.class.getFirstCounter(hint.quantity); p.hasLargeIndex && hint.counter != nil {
+			p.queue.Add(prefetch.GetAddress(hint.counter))
+			p.counters.add(hint)
 		}
 	}
 	for _, offset := range p.classSlots.takeAll() {
@@ -95,6 +101,9 @@ func (m *Machine) prefetchSearchedSection(seats seatHint) {
 	if indexed == nil || event == nil {
 		return
 	}
+	if m.prefetchCustomer(m.sections.get(seats.index).Show, seats.eventOffset); !p.hasLargeIndex {
+		return
+	}
 	var code reservation.ClassCode
 	if event.Flags&reservation.FlagClass != 0 {
 		if entry, hasKey := m.seatIndex.classCache.findSlot(event); hasKey {
@@ -103,7 +112,6 @@ func (m *Machine) prefetchSearchedSection(seats seatHint) {
 	}
 	if counter := indexed.findCounter(code); counter != nil && counter.free >= uint32(event.Quantity) {
 		p.prefetchParts(predictionHint{counter: counter, quantity: uint8(event.Quantity)})
-		m.prefetchCustomer(m.sections.get(seats.index).Show, seats.eventOffset)
 	}
 }
 
@@ -127,6 +135,26 @@ func (m *Machine) prefetchFirstGroup(hint predictionHint) {
 			group := uint32(part.group)
 			p.queue.AddShortRange(prefetch.GetElementAddress(indexed.groups, group-1), 5*unsafe.Sizeof(indexedGroup{}))
 			p.prefetchChangedCounters(groupHint{indexed, group})
+			hint.partIndex = index
+			p.blocks.add(hint)
+			return
+		}
+	}
+}
+
+// prefetchBlock loads the slots of the first adjacent free seats in the loaded groups. It counts at most 4 of them.
+func (m *Machine) prefetchBlock(hint *predictionHint) {
+	const loadedGroupCount = 3
+	counter, distance := hint.counter, hint.quantity-1
+	parts := counter.section.parts[hint.partIndex:min(counter.partEnd, hint.partIndex+loadedGroupCount)]
+	for index := range parts {
+		starts := counter.section.groups[parts[index].group].free & parts[index].seats
+		starts &= uint64(int64(starts) >> toBit(distance > 0)) // A block may continue in the next group.
+		starts &= uint64(int64(starts) >> (toBit(distance > 1) + toBit(distance > 2)))
+		if starts != 0 {
+			seat := uint32(parts[index].group)*groupSize + uint32(bits.TrailingZeros64(starts))
+			address := m.slots.getAddress(m.sections.get(counter.sectionIndex).FirstSlot + seat)
+			m.prefetcher.queue.AddPair(address, uintptr(distance)*unsafe.Sizeof(slot{}))
 			return
 		}
 	}
@@ -134,6 +162,9 @@ func (m *Machine) prefetchFirstGroup(hint predictionHint) {
 
 // prefetchIndexedGroup follows prefetchSection by a round.
 func (m *Machine) prefetchIndexedGroup(changed sectionGroup) {
+	if !m.prefetcher.hasLargeIndex {
+		return
+	}
 	if indexed := getOptional(m.seatIndex.sections, changed.sectionIndex); indexed != nil {
 		indexed.queueCounters(&m.prefetcher.queue)
 		m.prefetcher.changedSections.add(groupHint{indexed, changed.group})

@@ -59,14 +59,18 @@ func (m *Machine) prefetchShows() {
 			event.section, seatUses[event.operation],
 		})
 	}
+	if !p.hasManyShows {
+		m.prefetchSectionIndexes()
+	}
 }
 
 // prefetchShow loads what the checks of a hold read of a show.
 func (m *Machine) prefetchShow(showIndex uint32) {
-	queue := &m.prefetcher.queue
-	queue.Add(m.shows.entries.getAddress(showIndex))
-	queue.Add(m.saleSettings.getAddress(showIndex))
-	queue.Add(m.tombstoneCounts.getAddress(showIndex))
+	if p := m.prefetcher; p.hasManyShows {
+		p.queue.Add(m.shows.entries.getAddress(showIndex))
+		p.queue.Add(m.saleSettings.getAddress(showIndex))
+		p.queue.Add(m.tombstoneCounts.getAddress(showIndex))
+	}
 }
 
 func (m *Machine) prefetchSectionIndexes() {

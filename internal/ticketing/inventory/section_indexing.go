@@ -54,6 +54,8 @@ func (m *Machine) appendClassParts(parts []classPart, s *section, group uint32) 
 	return parts
 }
 
+var zeroSlots [groupSize]slot
+
 func (m *Machine) buildIndexedSection(sectionIndex uint32) *indexedSection {
 	s, parts := m.sections.get(sectionIndex), m.seatIndex.partBuffer[:0]
 	groupCount := roundUp(s.Capacity, groupSize) / groupSize
@@ -69,11 +71,10 @@ func (m *Machine) buildIndexedSection(sectionIndex uint32) *indexedSection {
 	indexed := m.seatIndex.allocateSection(counterCount, groupCount, uint32(len(parts)))
 	indexed.addParts(sectionIndex, parts)
 	indexed.linkParts(s.Capacity)
-	// Before its sale a section has only free seats, and its slots are in no CPU cache.
-	isUnused := s.HeldCount|s.SoldCount|s.BlockedCount == 0 && s.RefreshedAt <= m.now
 	for group := range groupCount {
 		states := seatStates{free: ^uint64(0)}
-		if !isUnused {
+		// Before its sale a section has only zero slots, which one comparison finds.
+		if *(*[groupSize]slot)(m.slots.getRange(s.FirstSlot+group*groupSize, groupSize)) != zeroSlots {
 			states = m.readGroupStates(sectionGroup{sectionIndex, group})
 		}
 		indexed.groups[group].gapBefore = m.slotGroups.get(s.FirstSlot/groupSize + group).GapBefore
