@@ -120,8 +120,8 @@ func (m *Machine) resolveClass(event *reservation.Event) *resolvedClass {
 	return entry
 }
 
-// growClassCache replaces a table that is half full by a larger, empty one. Copying the entries would delay one request by
-// the page faults of the whole table.
+// growClassCache replaces a table that is half full by a larger, empty one. Copying the entries would delay one
+// request by the page faults of the whole table.
 func (index *seatIndex) growClassCache(showCount int) {
 	c := &index.classCache
 	slotCount := len(c.slots)

@@ -150,7 +150,8 @@ func (p *prefetcher) scanCommands() {
 		operation := event.operation
 		p.ownedEvents.addIf(ownedOperations>>operation&1 != 0, offset)
 		p.seatEvents.addIf(seatOperations>>operation&1 != 0, offset)
-		p.classEvents.addIf(toBit(header.kind == commandSearch)|toBit(event.flags&reservation.FlagClass != 0) != 0, offset)
+		hasClass := toBit(event.flags&reservation.FlagClass != 0)
+		p.classEvents.addIf(toBit(header.kind == commandSearch)|hasClass != 0, offset)
 		p.digestedEvents.addIf(header.kind == commandDigested, offset)
 		s.eventOffset += reservation.EventSize
 		if toBit(header.kind == commandEvents)&toBit(s.eventOffset < commandEnd) == 0 {
