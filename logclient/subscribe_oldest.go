@@ -79,22 +79,7 @@ func (s *Subscription[C]) checkHasFirstChange(ctx context.Context) error {
 		Offset{Cluster: s.monitor.findOffsetPrefix(oldestOp), Op: oldestOp})
 }
 
-// isFirstOpUnconfirmed reports whether an event log starts after op 1, and none of the replicas that can serve it knows
-// that the earlier ops are given up.
-func (s *Subscription[C]) isFirstOpUnconfirmed() (isUnconfirmed bool) {
-	for _, status := range s.startStatuses {
-		if !status.IsFirstOpUnconfirmed && status.Op > 0 && status.OldestOp <= status.Op+1 {
-			return false
-		}
-		isUnconfirmed = isUnconfirmed || status.IsFirstOpUnconfirmed
-	}
-	return isUnconfirmed && s.nextOffset.Op > 1 && !s.config.AllowsStaleEnd
-}
-
 func (s *Subscription[C]) isOldestConfirmed() bool {
-	if s.isFirstOpUnconfirmed() {
-		return false
-	}
 	requiredCount, learnerCount := len(s.config.AdminAddresses), 0
 	for _, status := range s.startStatuses {
 		// An empty replica reports op 1.

@@ -20,7 +20,7 @@ type Status struct {
 	// IsPrimary is true only for a primary in normal status.
 	IsPrimary  bool `json:"is_primary"`
 	IsVerified bool `json:"is_verified"`
-	// Membership is zero in the status of version 0.4, and until the data directory has joined a history.
+	// Membership is zero until the data directory has joined a history.
 	Membership MembershipStatus `json:"membership,omitzero"`
 	IsLearner  bool             `json:"is_learner,omitzero"`
 	// IsStandby marks a learner in a region without a voter. It has synced and executed every op that was committed

@@ -55,7 +55,7 @@ func (o *ProcessOptions) JoinCluster(ctx context.Context, join JoinOptions) erro
 	defer client.Close()
 	listing, err := fetchFirstListing(ctx, client, seeds.Replicas)
 	if err != nil {
-		return fmt.Errorf("no replica of version 0.5 or later has sent its cluster file:\n%w", err)
+		return fmt.Errorf("no replica has sent its cluster file:\n%w", err)
 	}
 	joined := &registration{gateway: join.Gateway}
 	joined.clusterFile.Store(&listing.ClusterFile)

@@ -139,9 +139,7 @@ func (h *replicaHost) serveFeedStatus(request *http.Request, output io.Writer) e
 		status.IsReplaying = status.IsRecovering && core.HasUnappliedCommits()
 		status.Epoch, status.IsChangingMembers = members.Epoch, members.IsChanging
 		status.VoterCount, status.ReplicaCount = len(members.Voters), len(members.Voters)
-		if status.IsLearner = !slices.Contains(members.Voters, h.options.Index); status.IsLearner {
-			status.ReplicaCount += 2 * len(members.Learners)
-		}
+		status.IsLearner = !slices.Contains(members.Voters, h.options.Index)
 	})
 	if err != nil {
 		return err

@@ -65,7 +65,7 @@ func FormatTarget(clusterID wire.ClusterID, nodeName string) string {
 type Status struct {
 	Application wire.ApplicationName `json:"application,omitempty"`
 	ClusterID   wire.ClusterID       `json:"cluster_id"`
-	// HistoryID is zero until the replica has joined a history. Only release 0.1 omits it.
+	// HistoryID is zero until the replica has joined a history.
 	HistoryID *wire.HistoryID `json:"history_id,omitempty"`
 	IsPrimary bool            `json:"is_primary"`
 	// Op is the last op that the replica has executed and knows to be committed.
@@ -77,15 +77,12 @@ type Status struct {
 	EarlierRanges [][2]uint64 `json:"earlier_ranges,omitempty"`
 	// MayLackOlderOps says that another replica may retain much older ops, as after the installation of a checkpoint.
 	MayLackOlderOps bool `json:"may_lack_older_ops,omitempty"`
-	// IsFirstOpUnconfirmed says that an archive which the replica cannot read may have earlier ops of an event log.
-	// Only version 0.4 sets it. Later ones include the required ops in EarlierRanges.
-	IsFirstOpUnconfirmed bool `json:"is_first_op_unconfirmed,omitempty"`
 	// Lineage is empty unless the replica has loaded the state of a restored event log.
 	Lineage Lineage `json:"lineage,omitempty"`
 	// Forks holds the histories that forced quorums have ended, the latest first, and at most MaxForkCount. Unlike a
 	// restore, a fork adds no op.
 	Forks []EarlierHistory `json:"forks,omitempty"`
-	// VoterLogs has those of HistoryID and Forks as whose voter this disk has kept every op. Version 0.5 omits it.
+	// VoterLogs has those of HistoryID and Forks as whose voter this disk has kept every op.
 	VoterLogs map[wire.HistoryID]wire.VoterLog `json:"voter_logs,omitempty"`
 	// AbandonedIDs and UnknownMembers are the wire.ForkOmissions. The keys of the latter are IDs of Forks.
 	AbandonedIDs   []wire.HistoryID         `json:"abandoned_history_ids,omitempty"`
@@ -95,7 +92,7 @@ type Status struct {
 	// FirstForkedID and RefilledID are those of wire.ReplicaMetadata.
 	FirstForkedID wire.HistoryID `json:"first_forked_history_id,omitzero"`
 	RefilledID    wire.HistoryID `json:"refilled_history_id,omitzero"`
-	// HasIncompleteLog says that the disk was empty or has lost ops, and is not verified since. Version 0.5 omits it.
+	// HasIncompleteLog says that the disk was empty or has lost ops, and is not verified since.
 	HasIncompleteLog bool `json:"has_incomplete_log,omitzero"`
 	// IsReplaying says that a recovering replica has yet to execute committed ops of its log.
 	IsReplaying bool `json:"is_replaying,omitzero"`
@@ -103,12 +100,10 @@ type Status struct {
 	Restores []EarlierHistory `json:"restores,omitempty"`
 
 	ReplicaIndex int `json:"replica_index"`
-	// ReplicaCount is the number of voters. A learner adds two for each learner, so that the majority which a client of
-	// version 0.4 derives from it includes a majority of the voters.
-	ReplicaCount int `json:"replica_count"`
-	// VoterCount is that of Epoch. Version 0.4 sets neither.
-	VoterCount int    `json:"voter_count,omitzero"`
-	Epoch      uint64 `json:"epoch,omitzero"`
+	// ReplicaCount and VoterCount are both the number of voters of Epoch.
+	ReplicaCount int    `json:"replica_count"`
+	VoterCount   int    `json:"voter_count,omitzero"`
+	Epoch        uint64 `json:"epoch,omitzero"`
 	// IsLearner and IsChangingMembers each say that HeadOp counts for no majority.
 	IsLearner         bool `json:"is_learner,omitzero"`
 	IsChangingMembers bool `json:"is_changing_members,omitzero"`
