@@ -133,7 +133,7 @@ func TestEveryCommandHasAnExample(t *testing.T) {
 	d := &deployment{t: t, directory: t.TempDir()}
 	requireText(t, d.runCommand(0, "completion", "bash"), "__start_packlog")
 	requireText(t, d.runCommand(0, "version"), "linux/")
-	requireText(t, d.runCommand(0, "version"), "packlog 0.6 ")
+	requireText(t, d.runCommand(0, "version"), "packlog 0.7 ")
 	subcommandPattern := regexp.MustCompile(`(?m)^([a-z-]+)\t`)
 	var checkCommand func(path ...string)
 	checkCommand = func(path ...string) {
