@@ -32,6 +32,9 @@ An HTTP client keeps its one connection and a FIFO queue. A confirmation can the
 | Late replies, plus every gap between positions | 0.0079 in a phase without any timeout: the gaps were the gateway's lookups of labels. |
 | **Late replies, plus the gaps that requests with unknown outcome can explain** | 0 in that phase. After many unknown outcomes, lookups of labels still count, so it errs upward. |
 
+Those lookups come only from HTTP requests with an invalid event: a run without any had no gap. In `surge.json` they add up to about 0.005, which is half of its criterion.
+Subtracting an estimate could hide late work, so the metric stays an upper bound there.
+
 An HTTP write whose first attempt timed out, and whose retry gets the stored result, does not count as late. The history cannot tell which attempt executed.
 
 ## What the checker had assumed
