@@ -112,6 +112,23 @@ func (r *requestContext) applyOverloadRules(submission *pendingSubmission) error
 	return nil
 }
 
+// WaitWithinCallerTimeout leaves the loop and calls wait, whose context also ends shortly before the timeout that the
+// caller of the request with ctx has stated. A failure is then httpjson.ErrCallerTimeout. wait must apply nothing.
+func WaitWithinCallerTimeout[T any](ctx context.Context, wait func(context.Context) (T, error)) (T, error) {
+	LeaveLoop(ctx)
+	r := getRequestContext(ctx)
+	if r == nil || r.refusalTime == 0 || r.requiresCaller || !r.isDroppable.Load() {
+		return wait(ctx)
+	}
+	ctx, cancel := context.WithTimeout(ctx, r.refusalTime-eventloop.ReadClock())
+	defer cancel()
+	value, err := wait(ctx)
+	if err != nil && eventloop.ReadClock() >= r.refusalTime {
+		err = httpjson.ErrCallerTimeout
+	}
+	return value, err
+}
+
 // MarkAsLookup gives the POST request with ctx the priority of a GET request, because it has no write.
 func MarkAsLookup(ctx context.Context) {
 	if request := getRequestContext(ctx); request != nil {

@@ -88,18 +88,21 @@ func (g *loopGroup) selectLoop(server *Server) (*httpLoop, error) {
 	if g.isStopped {
 		return nil, net.ErrClosed
 	}
+	var leastUsed *httpLoop
 	if len(g.loops) > 0 {
-		loop := slices.MinFunc(g.loops, func(a, b *httpLoop) int {
+		leastUsed = slices.MinFunc(g.loops, func(a, b *httpLoop) int {
 			return cmp.Compare(a.connectionCount.Load(), b.connectionCount.Load())
 		})
-		if len(g.loops) >= g.maxCount || loop.connectionCount.Load() < minLoopConnectionCount {
-			return loop, nil
+		if len(g.loops) >= g.maxCount || leastUsed.connectionCount.Load() < minLoopConnectionCount {
+			return leastUsed, nil
 		}
 	}
 	transport, err := eventloop.NewLoop(eventloop.LoopOptions{
 		MaxOrderedHandshakeWait: maxOrderedHandshakeWait, ParksWhenIdle: true,
 	})
-	if err != nil {
+	if err != nil && leastUsed != nil { // For example, the process has no free descriptor.
+		return leastUsed, nil
+	} else if err != nil {
 		return nil, err
 	}
 	loop := &httpLoop{Loop: transport, server: server, connections: map[*httpConnection]struct{}{}}

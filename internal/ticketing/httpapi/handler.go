@@ -124,8 +124,9 @@ func NewHandler(options Options) http.Handler {
 	options.RequestTimeout = cmp.Or(options.RequestTimeout, httpserver.DefaultRequestTimeout)
 	if readState := options.ReadState; readState != nil {
 		options.ReadState = func(ctx context.Context, query stateread.Query) (stateread.Answer, error) {
-			httpserver.LeaveLoop(ctx)
-			return readState(ctx, query)
+			return httpserver.WaitWithinCallerTimeout(ctx, func(ctx context.Context) (stateread.Answer, error) {
+				return readState(ctx, query)
+			})
 		}
 	}
 	h := &handler{options: options, service: jsonapi.NewService(querySubmitter{options.Backend})}

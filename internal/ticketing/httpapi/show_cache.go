@@ -91,7 +91,14 @@ func (c *showCache[T]) getValueFor(ctx context.Context, principal credentials.Pr
 	if turns == nil {
 		return c.waitForValue(ctx, show)
 	}
-	httpserver.LeaveLoop(ctx)
+	return httpserver.WaitWithinCallerTimeout(ctx, func(ctx context.Context) (*T, error) {
+		return c.loadFirstValue(ctx, turns, principal, show)
+	})
+}
+
+func (c *showCache[T]) loadFirstValue(
+	ctx context.Context, turns *httpserver.ReadTurns, principal credentials.Principal, show uint32,
+) (*T, error) {
 	if c.firstValueTimeout > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, c.firstValueTimeout)
@@ -119,18 +126,28 @@ func (c *showCache[T]) findFirstLoadTurns(show uint32) *httpserver.ReadTurns {
 }
 
 func (c *showCache[T]) waitForValue(ctx context.Context, show uint32) (*T, error) {
-	for requestTime := time.Now(); ; {
-		value, loaded, err := c.pollEntry(show, requestTime)
-		if loaded == nil {
-			return value, err
-		}
-		httpserver.LeaveLoop(ctx)
-		select {
-		case <-loaded:
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
+	requestTime := time.Now()
+	value, loaded, err := c.pollEntry(show, requestTime)
+	if loaded == nil {
+		return value, err
 	}
+	return c.waitForLoad(ctx, show, requestTime, loaded)
+}
+
+func (c *showCache[T]) waitForLoad(
+	ctx context.Context, show uint32, requestTime time.Time, loaded <-chan struct{},
+) (*T, error) {
+	return httpserver.WaitWithinCallerTimeout(ctx, func(ctx context.Context) (value *T, err error) {
+		for loaded != nil {
+			select {
+			case <-loaded:
+				value, loaded, err = c.pollEntry(show, requestTime)
+			case <-ctx.Done():
+				return nil, ctx.Err()
+			}
+		}
+		return value, err
+	})
 }
 
 // pollEntry returns a value, the load to wait for, or an error.
