@@ -83,3 +83,25 @@ func (c *Conn) endInput() {
 	c.hasInputEnded = true
 	handler.HandleInputEnd(c)
 }
+
+// Detach removes an open TCP connection without pending work from its loop, and reports whether it has. Only
+// Loop.Attach may then use the connection.
+func (c *Conn) Detach() bool {
+	if c.state != stateOpen || c.datagram != nil || c.input != nil || c.GetBufferedByteCount() > 0 ||
+		c.isReadQueued || c.isFlushQueued || c.isPaused || c.hasPeerClosed ||
+		unix.EpollCtl(c.loop.poller.epollFD, unix.EPOLL_CTL_DEL, int(c.fd), nil) != nil {
+		return false
+	}
+	c.loop.table[c.fd] = registration{}
+	return true
+}
+
+// Attach continues a detached connection on l. A failure closes it, and HandleClose follows.
+func (l *Loop) Attach(conn *Conn) {
+	conn.loop = l
+	if err := l.register(int(conn.fd), connEvents, conn); err != nil {
+		closeDescriptor(int(conn.fd))
+		conn.fd = -1
+		conn.abort(err)
+	}
+}

@@ -94,17 +94,18 @@ type registration struct {
 
 // Loop is an epoll event loop.
 type Loop struct {
-	poller     poller
-	pin        *affinity.Pin
-	wakeFD     int
-	hook       IterationHook
-	now        time.Duration
-	yieldTime  time.Duration
-	table      []registration
-	generation int32
-	outputPool outputPool
-	delays     delayMeter
-	handshakes handshakeScheduler
+	poller       poller
+	pin          *affinity.Pin
+	wakeFD       int
+	hook         IterationHook
+	now          time.Duration
+	yieldTime    time.Duration
+	idleDuration time.Duration
+	table        []registration
+	generation   int32
+	outputPool   outputPool
+	delays       delayMeter
+	handshakes   handshakeScheduler
 
 	// timers run by the clock, and inputTimers by GetInputHorizon.
 	timers, inputTimers timerHeap
@@ -183,6 +184,12 @@ func NewLoop(options LoopOptions) (*Loop, error) {
 
 // SetCoalescingInterval replaces LoopOptions.CoalescingInterval.
 func (l *Loop) SetCoalescingInterval(interval time.Duration) { l.poller.coalescingInterval = interval }
+
+// TakeIdleDuration returns the time that the loop has spent in its polls since the last call.
+func (l *Loop) TakeIdleDuration() (duration time.Duration) {
+	duration, l.idleDuration = l.idleDuration, 0
+	return duration
+}
 
 // SetIterationHook sets the function that runs once per iteration.
 func (l *Loop) SetIterationHook(hook IterationHook) { l.hook = hook }
@@ -294,6 +301,7 @@ func (l *Loop) Close() {
 
 func (l *Loop) pollEvents(deadline time.Duration) error {
 	hasWork := deadline <= l.now || !l.readQueue.isEmpty() || !l.flushQueue.isEmpty() || !l.closeQueue.isEmpty()
+	startTime := ReadClock()
 	if hasWork || l.poller.waitForCoalescing() {
 		deadline = l.now
 	}
@@ -305,6 +313,7 @@ func (l *Loop) pollEvents(deadline time.Duration) error {
 	events, err := l.poller.wait(deadline)
 	l.isSleeping.Store(false)
 	l.now = l.poller.lastPollTime
+	l.idleDuration += l.now - startTime
 	l.delays.observePoll(l.now, l.poller.waitDuration, wasInputDrained, previousPollTime)
 	l.delays.sampleCPUWait(l.now)
 	l.prefetchEvents(events)

@@ -33,6 +33,7 @@ type connectionState uint8
 const (
 	stateIdle        connectionState = iota // The handshake may be incomplete.
 	stateReadingHead                        // A request has begun.
+	stateMoving                             // A request has begun, and the connection changes its loop.
 	stateAwaitingTurn
 	stateServing
 	stateHijacked // The handler has returned.
@@ -45,6 +46,7 @@ const (
 // belong to the loop, except for stream, and for exchange in stateServing.
 type httpConnection struct {
 	server *Server
+	// loop changes only before a request, and under stream.mutex.
 	loop   *httpLoop
 	socket *budgetConnection
 	conn   *eventloop.Conn
@@ -69,6 +71,10 @@ type httpConnection struct {
 	dueTime, timerTime time.Duration
 	timer              *eventloop.Timer
 
+	// number selects the loop, which was last checked against a loopGroup.activeCount of loopCount.
+	number    uint64
+	loopCount int32
+
 	remoteAddress string
 	tlsState      *tls.ConnectionState
 }
@@ -76,13 +82,14 @@ type httpConnection struct {
 // adoptSocket replaces the Conn of socket with the stream of a connection on a loop.
 func (s *Server) adoptSocket(socket *budgetConnection) error {
 	address, _ := socket.RemoteAddr().(*net.TCPAddr)
-	c := &httpConnection{server: s, socket: socket, remoteAddress: address.String()}
+	s.acceptedCount++
+	c := &httpConnection{server: s, socket: socket, number: s.acceptedCount, remoteAddress: address.String()}
 	c.stream.owner, c.stream.localAddress, c.stream.remoteAddress = c, socket.LocalAddr(), address
 	c.stream.sendOutputFunc, c.stream.isAbandonedFunc = c.stream.sendOutput, c.stream.isAbandoned
 	c.stream.writeDeadline = eventloop.NoDeadline
 	c.arrivalTime = eventloop.ReadClock() - (getBootTime() - socket.openTime)
 	var err error
-	if c.loop, err = s.loops.selectLoop(s); err != nil {
+	if c.loop, err = s.loops.selectLoop(c.number); err != nil {
 		return err
 	}
 	descriptor, err := takeDescriptor(socket.Conn)
@@ -91,7 +98,6 @@ func (s *Server) adoptSocket(socket *budgetConnection) error {
 	}
 	socket.Conn = &c.stream
 	s.connectionCount.Add(1)
-	c.loop.connectionCount.Add(1)
 	isPosted := c.loop.Post(func() {
 		if c.loop.Adopt(descriptor, address.AddrPort(), s.adoptOptions, c.attachConn) != nil {
 			c.releaseConnection()
@@ -222,7 +228,10 @@ func (c *httpConnection) beginRequest() bool {
 	if c.state == stateIdle {
 		c.state = stateReadingHead
 		c.arrivalTime = cmp.Or(c.arrivalTime, c.loop.GetTime()-c.loop.GetDelays().Input)
-		c.setDueTime(c.loop.GetTime() + readHeaderTimeout)
+		if c.setDueTime(c.loop.GetTime() + readHeaderTimeout); c.shouldMove() {
+			c.state, c.loop.moving = stateMoving, append(c.loop.moving, c)
+			return false
+		}
 	}
 	c.exchange = exchange{headSize: findHeadSize(input[:min(len(input), maxHeadSize)])}
 	switch {
@@ -360,7 +369,6 @@ func (c *httpConnection) releaseConnection() {
 	c.withdrawRequest()
 	c.timer.Cancel()
 	delete(c.loop.connections, c)
-	c.loop.connectionCount.Add(-1)
 	if c.socket.releaseResources(); !c.exchange.isHijacked {
 		c.server.connectionCount.Add(-1)
 	}

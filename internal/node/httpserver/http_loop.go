@@ -1,13 +1,9 @@
 package httpserver
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"net"
-	"slices"
-	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -17,9 +13,6 @@ import (
 )
 
 const (
-	maxLoopCount = 8
-	// A further loop starts once each running one has minLoopConnectionCount connections.
-	minLoopConnectionCount = 16
 	// maxOrderedHandshakeWait is below the shortest usual timeout of a caller.
 	maxOrderedHandshakeWait = 100 * time.Millisecond
 	// A loop's coalescing interval is Options.CoalescingInterval per coalescedConnectionCount connections, and at most
@@ -29,14 +22,14 @@ const (
 	maxCoalescingFactor      = 5
 	// minBacklogCount requests in one iteration lower the pacing rate. The age of the input would also do so on a
 	// contended machine.
-	minBacklogCount = 200
+	minBacklogCount = 100
 )
 
-// httpLoop serves connections on one thread. Except for connectionCount and Post, it belongs to that thread.
+// httpLoop serves connections on one thread. Except for Post, it belongs to that thread.
 type httpLoop struct {
 	*eventloop.Loop
-	server          *Server
-	connectionCount atomic.Int32
+	server *Server
+	index  int32
 
 	connections    map[*httpConnection]struct{}
 	idleCoroutines []*coroutine
@@ -44,12 +37,22 @@ type httpLoop struct {
 	submissions []pendingSubmission
 	// startedCount counts the requests that have got a turn in this iteration.
 	startedCount int
-	reportTime   time.Duration
+	// moving has the connections in stateMoving.
+	moving []*httpConnection
+	// These are the times of the last calls of reportHandshakeLoad and loopGroup.observeLoad.
+	reportTime, loadTime time.Duration
 	// isStopping makes each coroutine that waits for a reply leave the loop.
 	isStopping bool
 }
 
 func (l *httpLoop) finishIteration(now time.Duration) time.Duration {
+	moving := l.moving
+	l.moving = nil
+	for _, connection := range moving {
+		if connection.state == stateMoving {
+			connection.moveToLoop()
+		}
+	}
 	for index := range l.submissions {
 		pending := &l.submissions[index]
 		pending.backend.Submit(pending.sender, pending.batch, pending.complete)
@@ -61,54 +64,34 @@ func (l *httpLoop) finishIteration(now time.Duration) time.Duration {
 	}
 	l.startedCount = 0
 	l.reportHandshakeLoad(now)
+	if elapsed := now - l.loadTime; elapsed >= growthWindow {
+		l.loadTime = now
+		l.server.loops.observeLoad(now, elapsed, max(elapsed-l.TakeIdleDuration(), 0))
+	}
 	count := time.Duration(min(len(l.connections), maxCoalescingFactor*coalescedConnectionCount))
 	collapseEndTime := l.server.collapse.getEndTime()
 	if l.GroupHandshakes(handshakeGroupInterval, collapseEndTime); now < collapseEndTime {
 		count = 0 // The callers have almost no time left.
 	}
 	l.SetCoalescingInterval(l.server.loops.coalescingInterval * count / coalescedConnectionCount)
+	if len(l.moving) > 0 {
+		return now
+	}
 	return eventloop.NoDeadline
 }
 
-// loopGroup starts loops as connections arrive, so that an unused API has none.
-type loopGroup struct {
-	maxCount           int
-	coalescingInterval time.Duration
-
-	mutex     sync.Mutex
-	loops     []*httpLoop
-	isStopped bool
-	running   sync.WaitGroup
-}
-
-// selectLoop returns the loop with the fewest connections.
-func (g *loopGroup) selectLoop(server *Server) (*httpLoop, error) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if g.isStopped {
-		return nil, net.ErrClosed
-	}
-	var leastUsed *httpLoop
-	if len(g.loops) > 0 {
-		leastUsed = slices.MinFunc(g.loops, func(a, b *httpLoop) int {
-			return cmp.Compare(a.connectionCount.Load(), b.connectionCount.Load())
-		})
-		if len(g.loops) >= g.maxCount || leastUsed.connectionCount.Load() < minLoopConnectionCount {
-			return leastUsed, nil
-		}
-	}
+func newHTTPLoop(server *Server, index int) (*httpLoop, error) {
 	transport, err := eventloop.NewLoop(eventloop.LoopOptions{
 		MaxOrderedHandshakeWait: maxOrderedHandshakeWait, ParksWhenIdle: true,
 	})
-	if err != nil && leastUsed != nil { // For example, the process has no free descriptor.
-		return leastUsed, nil
-	} else if err != nil {
+	if err != nil {
 		return nil, err
 	}
-	loop := &httpLoop{Loop: transport, server: server, connections: map[*httpConnection]struct{}{}}
+	loop := &httpLoop{
+		Loop: transport, server: server, index: int32(index), connections: map[*httpConnection]struct{}{},
+		loadTime: eventloop.ReadClock(),
+	}
 	loop.SetIterationHook(loop.finishIteration)
-	g.loops = append(g.loops, loop)
-	g.running.Go(loop.runLoop)
 	return loop, nil
 }
 
@@ -117,7 +100,6 @@ func (l *httpLoop) runLoop() {
 		l.server.logger.Error("an HTTP loop stopped", "error", err)
 	}
 	l.isStopping = true
-	l.connectionCount.Add(1 << 30) // It gets no further connection.
 	for connection := range l.connections {
 		connection.advance() // Each waiting coroutine leaves the loop.
 	}
@@ -125,30 +107,6 @@ func (l *httpLoop) runLoop() {
 	for _, idle := range l.idleCoroutines {
 		idle.stop()
 	}
-}
-
-// visitConnections calls visit on the loop of each connection. It does not wait for that.
-func (g *loopGroup) visitConnections(visit func(*httpConnection)) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	for _, loop := range g.loops {
-		loop.Post(func() {
-			for connection := range loop.connections {
-				visit(connection)
-			}
-		})
-	}
-}
-
-// stopLoops closes every connection.
-func (g *loopGroup) stopLoops() {
-	g.mutex.Lock()
-	g.isStopped = true
-	for _, loop := range g.loops {
-		loop.Stop()
-	}
-	g.mutex.Unlock()
-	g.running.Wait()
 }
 
 // takeDescriptor closes socket, and returns a descriptor of its connection that the Go runtime does not poll.

@@ -190,13 +190,16 @@ func (s *loopStream) sendOutput() {
 
 // callOnLoop returns once function has run, or at once if the loop has stopped. The loop itself must not call it.
 func (s *loopStream) callOnLoop(function func()) {
-	done := make(chan struct{})
-	isPosted := s.owner.loop.Post(func() {
-		defer close(done)
-		function()
-	})
-	if isPosted {
-		<-done
+	for hasRun := false; !hasRun; {
+		loop, done := s.getLoop(), make(chan bool, 1)
+		isPosted := loop.Post(func() {
+			isOwner := s.getLoop() == loop
+			if isOwner {
+				function()
+			}
+			done <- isOwner
+		})
+		hasRun = !isPosted || <-done
 	}
 }
 

@@ -3,6 +3,7 @@ package httpserver
 import (
 	"bufio"
 	"bytes"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -11,9 +12,11 @@ import (
 	"net/http"
 	"os"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/node/credentials"
 	"github.com/palomar-seats/packlog/internal/testsupport/fakecluster"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
@@ -133,19 +136,69 @@ func TestPipelinedInputBeyondTheBufferIsAnsweredInOrder(t *testing.T) {
 	})
 }
 
-func TestLoopsStartWithTheConnections(t *testing.T) {
-	server, dial := startTestServer(t, Options{Handler: http.NotFoundHandler(), CoreCount: 2})
-	for connectionCount := range 3 * minLoopConnectionCount {
-		server.loops.mutex.Lock()
-		loopCount := len(server.loops.loops)
-		server.loops.mutex.Unlock()
-		expected := min((connectionCount+minLoopConnectionCount-1)/minLoopConnectionCount, 2)
-		if loopCount != expected {
-			t.Fatalf("%d connections have %d loops, expected %d", connectionCount, loopCount, expected)
-		}
-		_, err := sendEmptyRequest(dial(), http.MethodGet)
-		require.NoError(t, err)
+func TestLoopCountFollowsTheLoad(t *testing.T) {
+	server, _ := startTestServer(t, Options{Handler: http.NotFoundHandler(), CoreCount: 6})
+	group, now := &server.loops, time.Hour // The observations of the loops themselves are earlier, and change nothing.
+	if len(group.loops) > 0 {
+		t.Error("a server without connections has a loop")
 	}
+	group.changeTime = now
+	_, err := group.selectLoop(1)
+	require.NoError(t, err)
+	for index, step := range []struct {
+		elapsed, busyDuration time.Duration
+		expected              int32
+	}{
+		{shrinkWindow, shrinkWindow * 8 / 10, 1}, {growthWindow, growthWindow, 2}, {growthWindow, growthWindow, 4},
+		{growthWindow, growthWindow, 6}, {growthWindow, 0, 6}, {time.Hour, time.Hour * 8 / 10, 2}, {time.Hour, 0, 1},
+	} {
+		now += step.elapsed
+		if group.observeLoad(now, step.elapsed, step.busyDuration); group.activeCount.Load() != step.expected {
+			t.Fatalf("step %d leaves %d loops, expected %d", index, group.activeCount.Load(), step.expected)
+		}
+	}
+}
+
+func TestConnectionsMoveBetweenLoopsWithoutLosingInput(t *testing.T) {
+	runOnGoroutinesAndOnLoops(t, func(t *testing.T, options Options) {
+		directory, node := fakecluster.NewCredentials(t)
+		sales, err := credentials.LoadClient(credentials.GetClientPath(directory, "sales"))
+		require.NoError(t, err)
+		var usedLoops sync.Map
+		options.Credentials, options.CoreCount, options.LoadObserver = node, 4, &idleObserver{}
+		options.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			usedLoops.Store(getRequestContext(request.Context()).connection.loop, nil)
+			_, _ = io.Copy(writer, request.Body)
+		})
+		server, dial := startTestServer(t, options)
+		var connections []net.Conn
+		for range 24 {
+			connections = append(connections, tls.Client(dial(), sales.NewTLSConfig()))
+		}
+		for round := range 40 {
+			body := fmt.Sprintf("%04d", round)
+			request := "POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 4\r\n\r\n" + body
+			for _, part := range []string{request[:round+1], request[round+1:]} {
+				for _, connection := range connections {
+					sendText(t, connection, part)
+				}
+			}
+			server.loops.mutex.Lock()
+			err := server.loops.setActiveCount(1 + round%4)
+			server.loops.mutex.Unlock()
+			require.NoError(t, err)
+			for _, connection := range connections {
+				expectResponse(t, connection, http.StatusOK, body)
+			}
+		}
+		loopCount := 0
+		for range usedLoops.Range {
+			loopCount++
+		}
+		if loopCount != 4 {
+			t.Errorf("%d loops have served requests, expected 4", loopCount)
+		}
+	})
 }
 
 func TestRequestWithoutTLSGetsAnExplanation(t *testing.T) {

@@ -46,15 +46,13 @@ type LoadObserver interface {
 }
 
 // requestPacer shares the CPU time of the handlers, which the gateway's scheduler cannot: a handler runs before its
-// submission, and a cached read has none. Requests start at a rate that falls while they delay the event loops or
-// another credential. Beyond it they wait unparsed, and take turns by credential and then by connection.
+// submission, and a cached read has none. Requests start at a rate that falls while they delay the binary clients or
+// saturate a loop. Beyond it they wait unparsed, and take turns by credential and then by connection.
 type requestPacer struct {
-	coreCount float64
-	observer  LoadObserver
-	isUrgent  func(start []byte) bool
-	// runnableCount requests have their turn, but no CPU yet.
-	runnableCount atomic.Int32
-	hasBacklog    atomic.Bool
+	coreCount  float64
+	observer   LoadObserver
+	isUrgent   func(start []byte) bool
+	hasBacklog atomic.Bool
 
 	mutex                   sync.Mutex
 	rate, tokenCount        float64
@@ -79,7 +77,7 @@ type pacerShare struct {
 
 // pacedConnection is the state of one connection.
 type pacedConnection struct {
-	// grantTurn must not block. The request decrements requestPacer.runnableCount when it starts.
+	// grantTurn must not block.
 	grantTurn func()
 	// isWithdrawn makes a waiting request take no turn.
 	isWithdrawn atomic.Bool
@@ -181,7 +179,7 @@ func (p *requestPacer) getMinRate() float64 {
 func (p *requestPacer) refillTokens(now time.Time) {
 	if elapsed := now.Sub(p.controlTime); elapsed >= pacingInterval {
 		p.controlTime = now
-		switch isBacklogged := p.hasBacklog.Swap(false) || p.runnableCount.Load() > 0 && len(p.shares) > 1; {
+		switch isBacklogged := p.hasBacklog.Swap(false); {
 		case p.observer.TakeClientDelaySignal() || isBacklogged:
 			p.rate = max(p.rate*rateDecreaseFactor, p.getMinRate())
 		case p.isGranting:
@@ -225,7 +223,6 @@ func (p *requestPacer) grantTurns() bool {
 		if !connection.isWithdrawn.Load() {
 			share.deficit -= credentials.DefaultWeight
 			p.tokenCount--
-			p.runnableCount.Add(1)
 			connection.grantTurn()
 		}
 	}

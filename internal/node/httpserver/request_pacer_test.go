@@ -60,7 +60,6 @@ func (m *pacerModel) startConnections(
 				sendTime := time.Now()
 				if m.pacer.enqueueRequest(connection, &principal, []byte(request)) {
 					<-turns
-					m.pacer.runnableCount.Add(-1)
 				}
 				if elapsed := time.Since(startTime); elapsed > 0 && elapsed < time.Second {
 					group.mutex.Lock()

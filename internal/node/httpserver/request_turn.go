@@ -50,14 +50,14 @@ func (c *httpConnection) requestTurn(input []byte) {
 }
 
 func (c *httpConnection) newPacedConnection() *pacedConnection {
-	pacing := &pacedConnection{}
+	pacing, loop := &pacedConnection{}, c.loop
 	takeTurn := func() {
-		if c.server.pacer.runnableCount.Add(-1); c.pacing == pacing && c.conn.IsOpen() {
+		if !pacing.isWithdrawn.Load() && c.conn.IsOpen() {
 			c.startRequest(nil)
 			c.advance()
 		}
 	}
-	pacing.grantTurn = func() { c.loop.Post(takeTurn) }
+	pacing.grantTurn = func() { loop.Post(takeTurn) }
 	return pacing
 }
 

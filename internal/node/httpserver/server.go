@@ -83,8 +83,9 @@ type Server struct {
 	isNonBlocking    func(*http.Request) bool
 	reusesRequests   bool
 	// ctx is the parent of each request's context. closeConnections cancels it.
-	ctx    context.Context
-	cancel context.CancelFunc
+	ctx           context.Context
+	cancel        context.CancelFunc
+	acceptedCount uint64 // It belongs to acceptConnections.
 	// connectionCount includes the closed connections whose handler still runs.
 	connectionCount atomic.Int64
 	done            chan struct{} // It is closed when acceptConnections returns.
@@ -112,6 +113,7 @@ func StartServer(listener net.Listener, options Options, budget ConnectionBudget
 		getGatewayDigest: options.GetGatewayDigest, isNonBlocking: options.IsNonBlocking,
 	}
 	options.Handler = s.history.refuseOtherHistories(options.Handler)
+	s.loops.server = s
 	s.listener.observer = options.LoadObserver
 	if options.RefusedConnectionLimit > 0 {
 		s.listener.refusalSlots = make(chan struct{}, options.RefusedConnectionLimit)
