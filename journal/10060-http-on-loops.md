@@ -17,4 +17,34 @@ A coroutine can change sides in the middle of a request: it yields, and a new go
 Only the routes that `IsNonBlocking` selects start as coroutines. The first observation of the request's context, a full socket and a read of a replica's state each leave the loop, so only a
 wait that ignores its context could stall one. A library's handler always gets a plain goroutine: the runtime aborts if a coroutine switches with a locked thread.
 
-Loops start with the connections, and an idle one parks and releases its processor.
+The first loop starts with the first connection, and an idle one parks and releases its processor.
+
+## Measurements
+
+A probe offers 20,000 calls/s in an open loop over 1,500 TLS connections, to a gateway with four CPUs of a quiet 32-core machine. A write is a keyed `hold_in_show`, and a read gets cached counts.
+Figures are the µs of the whole gateway process per call, in three alternating runs.
+
+| | Write | Read |
+| --- | --- | --- |
+| 0.6 | 100.5, 108.3, 114.1 | 53.4, 58.0, 57.7 |
+| Four loops, coalescing for 1 ms | 65.6, 73.3, 65.1 | 30.3, 36.3, 33.2 |
+| One loop | 45.3, 46.5, 41.5 | 26.3, 28.1, 27.4 |
+FINALROW
+
+- **The number of loops matters as much as the loops.** Four loops wake four times as often, send four times the packs, and find their caches cold. So the count follows the load, and a connection moves
+  when its next request begins. A fixed count would either waste that or limit the peak.
+- **Coalescing for 1 ms instead of 200 µs** gained about 5 µs per write and 2 per read, in one run on a loaded machine with two CPUs (61.0 to 56.1, and 35.7 to 33.8; 0.6 took 68.9 and 42.3). It adds up to 1 ms in each
+  direction. The interval grows with the connections, since a caller with few of them would otherwise lose throughput.
+- **A saturated CPU gains nothing.** With one CPU, 0.6 served 24,600 to 27,400 writes/s, and the loops 25,100 to 29,200. A saturated process does not sleep, so only its user code is left: 21 to 25 µs.
+- **Idle cost is unchanged:** 162 and 164 ms of CPU time in 3 s before and after some calls, against 168 and 151. At 50 writes/s both took about 525 ms, and the median was 3.6 against 3.1 ms (one run, loaded machine).
+
+## What stands in the way of 30 µs per write
+
+The kernel takes 16 to 21 µs, mostly in `sendto`. The user code has no function above 1.5%: it is the cache misses of the header maps, the contexts and about 30 calls between the parser and the gateway.
+Only routes that decode into and encode from the loop's buffers remove them. They fit behind `IsNonBlocking`.
+
+## Wrong guesses
+
+- The pacer first took the age of a loop's input as its backlog. On a contended CPU that held the rate at its minimum. It now counts the requests of an iteration.
+- The pacer's older signal, a granted request that has not started after 1 ms, did the same beside handshakes or coalescing, as soon as two credentials were active. It is gone.
+- Prefetching a connection's state is kept without a measured gain of its own.
