@@ -29,7 +29,6 @@ Figures are the µs of the whole gateway process per call, in three alternating 
 | 0.6 | 100.5, 108.3, 114.1 | 53.4, 58.0, 57.7 |
 | Four loops, coalescing for 1 ms | 65.6, 73.3, 65.1 | 30.3, 36.3, 33.2 |
 | One loop | 45.3, 46.5, 41.5 | 26.3, 28.1, 27.4 |
-FINALROW
 
 - **The number of loops matters as much as the loops.** Four loops wake four times as often, send four times the packs, and find their caches cold. So the count follows the load, and a connection moves
   when its next request begins. A fixed count would either waste that or limit the peak.

@@ -26,7 +26,9 @@ byte of the server's Finished waits, so that the caller has verified the certifi
 A collapse needs half of the new connections to be abandoned by authenticated callers, and refuses only their credentials. A proxy that passes on some cancellations therefore causes none.
 
 ## Result
-RESULT
+
+The first runs on a quiet 32-core machine, with seven or eight CPUs for the caller and a capacity of about 27,000 writes/s, had two retries. At 10,000/s, a timeout of 3 s recovered in three of three runs, one of 1 s in one,
+and one of 250 ms in none. At 17,000/s nothing recovered. They also showed the pacer at its minimum beside handshakes ([entry 10060](10060-http-on-loops.md#wrong-guesses)).
 
 ## What stands in the way
 
