@@ -45,7 +45,9 @@ fraction of successful calls 2 to 3 s after the overload. Each row removes one p
 - **A quarter of the timeout was too long.** With 3 s, three attempts took 2.25 s, and calls still failed 2 s after the overload. A fixed 250 ms would instead fail a batch job with
   1,024 goroutines that 0.6 merely slowed down. Hence the three segments of `GetMaxWait`.
 - **Newest first,** as in the prototype, cannot tell a retry from a new call, so the retries of an overload compete for three timeouts. Early refusals end them within a second, and
-  the queue stays first in, first out. The price is visible after a stall of 3 s at a third of the capacity: 13% of 288,000 calls failed, and 4% with the client of 0.6, whose backlog took no longer to drain.
+  the queue stays first in, first out.
+- **Early refusals began too early.** After a stall of 3 s at 22,000 requests/s with timeouts of 3 s, 24,600 calls failed, and none with the client of 0.6, whose backlog drained in 1.3 s. Now
+  the first half of a timeout, up to 1 s, does not count, and 5,100 failed. That remainder is the price of recovering within 2 s from a backlog that does not drain.
 - **Refusing the holds before a confirm** would free it at once, but the gateway cannot know whether they belong to the same reservation. Lending the priority reorders nothing.
 - **A send timestamp** would measure the wait in sockets exactly, but a suspended client's clock would make all its requests look old. The gateway uses its own bounds of the
   arrival time. When only the upper bound says that a request has expired, it asks for a resend, which a client that has given up omits.
@@ -55,3 +57,16 @@ fraction of successful calls 2 to 3 s after the overload. Each row removes one p
   each in flight, and the cluster executed 10,000 requests/s where clients of 0.6 made it execute 27,000. Now only a loop delay that lasts 50 ms counts, and a window at most halves per round trip.
 - **The first version hid the overload.** Once the windows hold the queue delay near 25 ms, a gateway that is short of CPU has no waiters, and `status` would say `healthy` while the clients refuse
   most calls. The detector now counts the replies that shrink a window.
+
+## On real processes
+
+Three replicas shared one CPU and a gateway had one, on a busy machine. 1,000 Go clients offered 18,000 to 22,000 requests/s and 18% more confirms, with two retries, and the replicas were paused for 3 s. Release 0.6 took 6 to more than 27 s to
+recover from that with a timeout of 1 s. Each figure is one run, and gives the whole seconds from the end of the pause until no new call failed.
+
+| Gateway | Client | Timeout 0.25 s | 1 s | 3 s |
+| --- | --- | --- | --- | --- |
+| New | New | 1 | 2 | 2 |
+| New | 0.6 | 0 | 0 | 0 |
+| 0.6 | New | | 2 | |
+
+The gateway's core takes 0.70 to 0.91 µs per request without an overload (0.73 to 0.85 in 0.6), and the client's core 152 to 205 ns (146 to 182), in five alternating runs.

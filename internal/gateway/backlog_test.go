@@ -70,7 +70,7 @@ func TestOverloadShedsARequestAndAsksForTheFollowingOnesAgain(t *testing.T) {
 	h, client := newQueueingHarness(t, 150)
 	client.sendRequest(wire.ClientRequest{Timeout: time.Second, Priority: wire.PriorityNormal}, holdEvent)
 	client.sendRequest(wire.ClientRequest{Timeout: 30 * time.Second}, holdEvent)
-	h.answerSlowly(wire.SheddingDelay + time.Second/5)
+	h.answerSlowly(wire.GetSheddingDelay(time.Second) + time.Second/5)
 	requireEqual(t, "early answers", client.describeAnswers(t), "")
 	h.answerSlowly(time.Second/10 + fastSweepPeriod)
 	requireEqual(t, "the first refusal", *client.getRefusal(t, 0),

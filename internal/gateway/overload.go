@@ -102,7 +102,7 @@ func (g *Gateway) observeProgress() {
 // not count, so requests wait through a failover.
 func (g *Gateway) shouldShed(arrivalTime, timeout time.Duration, priority wire.Priority) bool {
 	d := &g.overload
-	startTime := max(arrivalTime, max(d.congestionStartTime, d.stallEndTime)+wire.SheddingDelay)
+	startTime := max(arrivalTime, max(d.congestionStartTime, d.stallEndTime)+wire.GetSheddingDelay(timeout))
 	return priority.IsSheddable() && g.now < d.congestionEndTime && g.now-g.lastResultTime < minStallDuration &&
 		g.now-startTime >= priority.GetMaxWait(timeout)
 }

@@ -5,8 +5,6 @@ export const WINDOW_SIZE = 64;
 const MAX_QUEUE_DELAY_MS = 25;
 /** The time without a sign of an overload after which that has ended. */
 const OVERLOAD_TIMEOUT_MS = 1000;
-/** The initial part of an overload that does not count as waiting, so that a burst is served whole. */
-const SHEDDING_DELAY_MS = 250;
 
 /**
  * Keeps the calls of an overloaded session in its queue, where a call that fails is known not to be applied.
@@ -27,8 +25,11 @@ export class Congestion {
   #roundReplyCount = 0;
 
   /** Returns whether an overload sheds a call that was queued at startTime. */
-  isOverdue(now: number, startTime: number, maxWaitMs: number): boolean {
-    const waitStartTime = Math.max(startTime, this.#overloadStartTime + SHEDDING_DELAY_MS);
+  isOverdue(now: number, startTime: number, timeoutMs: number, isLookup: boolean): boolean {
+    // The start of an overload does not count as waiting, so that a burst is served whole.
+    const sheddingDelayMs = Math.min(Math.max(timeoutMs / 2, 250), 1000);
+    const waitStartTime = Math.max(startTime, this.#overloadStartTime + sheddingDelayMs);
+    const maxWaitMs = Math.max(Math.min(timeoutMs, 1000), timeoutMs - 2000) / (isLookup ? 8 : 4);
     return now < this.overloadEndTime && now - waitStartTime >= maxWaitMs;
   }
 

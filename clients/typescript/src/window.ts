@@ -121,8 +121,7 @@ export class RequestWindow<Entry extends WindowEntry> {
     this.#nextScanTime = now + MIN_SCAN_INTERVAL_MS + this.#queued.size * SCAN_INTERVAL_PER_CALL_MS;
     return [...this.#queued].filter(
       ({ isSheddable, submissionTime, timeoutMs, priority }) =>
-        isSheddable &&
-        this.congestion.isOverdue(now, submissionTime, timeoutMs / (priority === PRIORITIES.low ? 8 : 4)),
+        isSheddable && this.congestion.isOverdue(now, submissionTime, timeoutMs, priority === PRIORITIES.low),
     );
   }
 

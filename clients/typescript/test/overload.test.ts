@@ -96,8 +96,8 @@ it('sheds queued reads before holds, and no confirm or call with a long timeout'
   addCalls(window, 1, 'hold', 10_000);
   assert.deepEqual(window.selectOverdueEntries(0), []);
   window.congestion.observeQueueDelay(0, 25, 1);
-  assert.deepEqual(window.selectOverdueEntries(300), []);
-  assert.deepEqual(window.selectOverdueEntries(400), reads);
+  assert.deepEqual(window.selectOverdueEntries(600), []);
+  assert.deepEqual(window.selectOverdueEntries(700), reads);
   assert.deepEqual(window.selectOverdueEntries(900), [...reads, ...holds]);
   assert.deepEqual(window.selectOverdueEntries(1000), []);
 });

@@ -38,6 +38,10 @@ func (c *QueuedCall[T]) getMaxWait() time.Duration {
 	return c.Request.Priority.GetMaxWait(c.Request.Deadline - c.startTime)
 }
 
+func (c *QueuedCall[T]) getSheddingDelay() time.Duration {
+	return wire.GetSheddingDelay(c.Request.Deadline - c.startTime)
+}
+
 // isAboutToExpire reports whether a sheddable call has less time left than it may wait at an overloaded gateway.
 func (c *QueuedCall[T]) isAboutToExpire(now time.Duration) bool {
 	maxWait := c.getMaxWait()
@@ -63,8 +67,8 @@ type Queue[T any] struct {
 // queueBounds has lower bounds for the calls of a Queue that is not empty.
 type queueBounds struct {
 	deadline time.Duration
-	// maxWait bounds QueuedCall.getMaxWait, and waitEndTime its sum with QueuedCall.startTime.
-	maxWait, waitEndTime time.Duration
+	// These bound the sums of QueuedCall.getMaxWait with getSheddingDelay and with startTime.
+	overloadDuration, waitEndTime time.Duration
 }
 
 var emptyQueueBounds = queueBounds{NoDeadline, NoDeadline, NoDeadline}
@@ -117,7 +121,8 @@ func (q *Queue[T]) includeCall(call *QueuedCall[T]) {
 	b := &q.bounds
 	b.deadline = min(b.deadline, cmp.Or(call.Request.Deadline, NoDeadline))
 	if maxWait := call.getMaxWait(); maxWait != NoDeadline {
-		b.maxWait, b.waitEndTime = min(b.maxWait, maxWait), min(b.waitEndTime, call.startTime+maxWait)
+		b.overloadDuration = min(b.overloadDuration, call.getSheddingDelay()+maxWait)
+		b.waitEndTime = min(b.waitEndTime, call.startTime+maxWait)
 	}
 }
 
@@ -196,7 +201,7 @@ func (q *Queue[T]) hasSessionRoom(s *Session) bool {
 
 func (q *Queue[T]) failOverdueCalls(now time.Duration, c *congestion) {
 	q.removeCalls(func(call *QueuedCall[T]) error {
-		waitStartTime := max(call.startTime, c.overloadStartTime+wire.SheddingDelay)
+		waitStartTime := max(call.startTime, c.overloadStartTime+call.getSheddingDelay())
 		switch {
 		case now >= cmp.Or(call.Request.Deadline, NoDeadline):
 			return ErrDeadline
@@ -213,8 +218,8 @@ func (q *Queue[T]) failOverdueCalls(now time.Duration, c *congestion) {
 func (q *Queue[T]) getScanTime(c *congestion) time.Duration {
 	b := &q.bounds
 	scanTime := max(b.deadline, q.nextScanTime)
-	if b.maxWait != NoDeadline {
-		shedTime := max(b.waitEndTime, c.overloadStartTime+wire.SheddingDelay+b.maxWait, q.nextScanTime)
+	if b.overloadDuration != NoDeadline {
+		shedTime := max(b.waitEndTime, c.overloadStartTime+b.overloadDuration, q.nextScanTime)
 		if shedTime < c.overloadEndTime {
 			return min(scanTime, shedTime)
 		}

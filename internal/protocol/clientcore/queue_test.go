@@ -103,10 +103,10 @@ func TestOverloadShedsLookupsFirstAndNoBulkCall(t *testing.T) {
 		wait  time.Duration
 		calls string
 	}{{timeout / 8, "lookup:shed"}, {timeout / 4, "hold:shed import"}} {
-		h.now = wire.SheddingDelay + step.wait - minScanInterval*2
+		h.now = wire.GetSheddingDelay(timeout) + step.wait - minScanInterval*2
 		h.expectCalls("")
 		h.now = h.queue.GetNextDeadline(h.session)
-		expectAtMost(t, "time of the refusal", h.now, wire.SheddingDelay+step.wait)
+		expectAtMost(t, "time of the refusal", h.now, wire.GetSheddingDelay(timeout)+step.wait)
 		h.expectCalls(step.calls)
 	}
 }

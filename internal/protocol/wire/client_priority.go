@@ -20,8 +20,6 @@ const (
 const (
 	// CongestedQueueDelay is the ClientReply.QueueDelay from which a client reduces its congestion window.
 	CongestedQueueDelay = 25 * time.Millisecond
-	// SheddingDelay is the initial part of an overload that does not count as waiting, so that a burst is served whole.
-	SheddingDelay = 250 * time.Millisecond
 	// MaxOverloadRetryAfter bounds the Refusal.RetryAfter of an overload.
 	MaxOverloadRetryAfter = 250 * time.Millisecond
 )
@@ -38,6 +36,12 @@ func (p Priority) GetMaxWait(timeout time.Duration) time.Duration {
 		return maxWait / 2
 	}
 	return maxWait
+}
+
+// GetSheddingDelay returns the initial part of an overload that does not count as waiting for a request with timeout.
+// So a burst, or the backlog of a stall, is served whole if it drains quickly.
+func GetSheddingDelay(timeout time.Duration) time.Duration {
+	return min(max(timeout/2, 250*time.Millisecond), time.Second)
 }
 
 // GetPriority returns the priority of a request frame.
