@@ -156,6 +156,7 @@ func (m *model) executeChain(events []reservation.Event) []expectation {
 	}
 	if index := slices.IndexFunc(events, m.wasRejected); index >= 0 {
 		m.tickets = previousTickets
+		m.updateRejections(events[index], reservation.StatusReservationEnded)
 		return m.rejectChain(index, expectRejection(reservation.StatusReservationEnded))
 	}
 	maps.Copy(m.histories, m.chainHistories)
