@@ -124,6 +124,7 @@ func (f *injector) failStripedFeed() {
 		target := randomBytes.Load() + stripedStreamBytes
 		f.setError(waitUntil(ctx, "the feed is striped", func() bool { return randomBytes.Load() >= target }))
 	}
+	f.isFlooded = true
 	for _, index := range f.replicas {
 		waitForStripes()
 		f.pauseDuring(f.requireService, index)
@@ -133,6 +134,7 @@ func (f *injector) failStripedFeed() {
 		f.startNodes(index)
 		f.waitUntilHealthy()
 	}
+	f.isFlooded = false
 	cancel()
 	writers.Wait()
 	log.Printf("the feed carried %d MiB of random data", randomBytes.Load()>>20)
