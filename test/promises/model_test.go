@@ -13,7 +13,8 @@ func TestModelRecordsTheRejectionOfAVoidedExchange(t *testing.T) {
 	hold := reservation.NewHold(seats, id, reservation.ID{}, 1)
 	confirmation := reservation.NewConfirm(seats, id).WithOperationID(reservation.ID{1})
 	state := newModel()
-	state.executeRequest([]reservation.Event{hold, reservation.NewConfirm(seats, id), reservation.NewVoid(confirmation)})
+	state.executeRequest([]reservation.Event{hold, reservation.NewConfirm(seats, id)})
+	state.executeRequest([]reservation.Event{reservation.NewVoid(confirmation)})
 	exchange := reservation.LinkEvents([]reservation.Event{reservation.NewRefund(seats, id), hold, confirmation})
 	for delivery, expectedIndex := range []int{2, 0} {
 		index := slices.IndexFunc(state.executeRequest(exchange), func(expected expectation) bool {
