@@ -207,7 +207,7 @@ func (c *cluster) startProcess(started *node, flags ...string) {
 		path = c.releasePath
 	}
 	command := exec.Command(path, append([]string{started.role}, flags...)...)
-	command.Env = append(os.Environ(), "GOMAXPROCS=2")
+	command.Env = append(os.Environ(), fmt.Sprintf("GOMAXPROCS=%d", c.getProcessorCount(started)))
 	command.Stdout, command.Stderr = logFile, logFile
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	err = command.Start()
@@ -344,6 +344,7 @@ type replicaReport struct {
 			OldestOp             uint64 `json:"oldest_op"`
 			RollbackCount        uint64 `json:"rollback_count"`
 			SpooledPrepareCount  uint64 `json:"spooled_prepare_count"`
+			EvaluatedCount       uint64 `json:"evaluated_request_count"`
 			IsVerified           bool   `json:"is_verified"`
 			HasStateHashMismatch bool   `json:"has_state_hash_mismatch"`
 		}

@@ -110,12 +110,18 @@ type httpCaller struct {
 	transport *http.Transport
 	token     string
 	index     int
+	// statedTimeout, if positive, is sent in timeoutHeader. It is at most callTimeout.
+	statedTimeout time.Duration
 	// history is the value of historyHeader that the caller repeats, and respondingHistory that of the last response.
 	history           string
 	respondingHistory historyPrefix
 }
 
-const historyHeader = "Packlog-History"
+const (
+	historyHeader = "Packlog-History"
+	timeoutHeader = "Packlog-Timeout-Ms"
+	callTimeout   = 500 * time.Millisecond
+)
 
 // observeHistory keeps the first value of historyHeader, and then each later fork. It discards no response of an
 // earlier history, because the node must refuse such a call.
@@ -149,6 +155,9 @@ func (c *httpCaller) startCall(ctx context.Context, method, path, key string, bo
 	if c.history != "" {
 		call.Header.Set(historyHeader, c.history)
 	}
+	if c.statedTimeout > 0 {
+		call.Header.Set(timeoutHeader, strconv.FormatInt(c.statedTimeout.Milliseconds(), 10))
+	}
 	response, err := c.transport.RoundTrip(call)
 	if err == nil {
 		c.observeHistory(response.Header.Get(historyHeader))
@@ -158,7 +167,7 @@ func (c *httpCaller) startCall(ctx context.Context, method, path, key string, bo
 
 // sendCall decodes a 200 response into output, and classifies any other.
 func (c *httpCaller) sendCall(ctx context.Context, method, path, key string, body []byte, output any) (outcome, error) {
-	ctx, cancel := context.WithTimeout(ctx, 500*time.Millisecond)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	response, err := c.startCall(ctx, method, path, key, body)
 	if err != nil {
@@ -265,6 +274,7 @@ func (w *workload) runHTTPClient(ctx context.Context, events *generator) {
 	defer c.transport.CloseIdleConnections()
 	var acknowledged []*request
 	for sleepFor(ctx, 2*time.Millisecond) {
+		c.statedTimeout = callTimeout - c.statedTimeout // Every second iteration states none.
 		drawnEvents, mayBeLost := events.drawRequest(false), w.isForkPending.Load()
 		sent := c.postRequest(ctx, drawnEvents[0].ReservationID.String(), drawnEvents, false)
 		w.addRequest(sent)

@@ -36,6 +36,8 @@ type options struct {
 	usesArchive, usesStandbys              bool
 	// opensSales says that a fork may pause the sales. See prependSaleOpening.
 	opensSales bool
+	// usesWorkers gives some replicas the processors for parallel execution.
+	usesWorkers bool
 	// releasePath is the binary of the previous release, with which the cluster starts.
 	releasePath string
 	// restoreArguments, if set, are those of the "packlog restore" that replaces the bootstrap.
@@ -200,6 +202,7 @@ func runLocalCluster(ctx context.Context, settings options, directory string) (*
 			settings.usesStandbys = settings.usesStandbys || selected.needsStandbys
 			settings.opensSales = settings.opensSales || selected.needsStandbys || selected.pausesSales
 			settings.usesArchive = settings.usesArchive || selected.needsArchive
+			settings.usesWorkers = settings.usesWorkers || selected.needsWorkers
 			needsRelease = needsRelease || selected.needsRelease
 			avoidsEmbeddedGateways = avoidsEmbeddedGateways || selected.avoidsEmbeddedGateways
 			needsPriority = needsPriority || selected.needsPriority

@@ -26,7 +26,7 @@ type scenario struct {
 	inject                                    func(*injector)
 	settings                                  []string
 	needsVolumes                              bool
-	needsTLS                                  bool
+	needsTLS, needsWorkers                    bool
 	needsStandbys, needsArchive, needsRelease bool
 	// pausesSales marks a scenario without standbys whose fork may pause the sales.
 	pausesSales bool
@@ -72,6 +72,7 @@ var scenarios = map[string]scenario{
 	"resumption":      {inject: (*injector).resumeConnections, needsTLS: true},
 	"grow_and_shrink": {inject: (*injector).growAndShrink, needsTLS: true},
 	"striped_feed":    {inject: (*injector).failStripedFeed, settings: []string{"retention_bytes=1GiB"}},
+	"evaluation":      {inject: (*injector).evaluateDuringFaults, needsWorkers: true},
 	"power_loss": {
 		inject: (*injector).cutPowerRepeatedly, needsVolumes: true, settings: []string{"retention_bytes=64MiB"},
 	},

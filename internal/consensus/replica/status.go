@@ -150,6 +150,8 @@ type Status struct {
 	RequestCount   uint64 `json:"request_count"`
 	EventCount     uint64 `json:"event_count"`
 	DuplicateCount uint64 `json:"duplicate_count"`
+	// EvaluatedRequestCount counts the requests whose results the workers have computed in parallel.
+	EvaluatedRequestCount uint64 `json:"evaluated_request_count"`
 
 	// QueueDelay runs from a pack's arrival at the primary to its prepare.
 	QueueDelay metrics.Histogram `json:"queue_delay"`
@@ -259,6 +261,7 @@ func (r *Replica) GetStatus() Status {
 		executed.StatusCounts[multibatch.StatusDuplicate]
 	status.PrepareCount, status.RequestCount, status.EventCount = executed.PrepareCount, executed.BatchCount,
 		executed.EventCount
+	status.EvaluatedRequestCount = executed.EvaluatedBatchCount
 	return status
 }
 
