@@ -1,1 +1,96 @@
-# Parallel execution
+# A pool of workers, and evaluation before the commit
+
+## Problem
+
+One thread applies every request. In a replay of `tour` it is busy all the time, at about 450 ns per request, while decode and admit take 150 ns
+and encode 35 ns on their threads. The goal is 2.5 times the rate of release 0.6 on 8 CPUs, for `tour`, `season` and `on_sale`. This entry is the
+part that needs no new format. Writes stay on one thread, so it cannot reach that goal.
+
+## Method
+
+`tools/replaybench` records a workload with `--packs` from release 0.6, and replays it through the primary's stages. Each replay reproduced the results, the
+digest and the state hash of release 0.6, and with the recorded prepares also each logged digest. The recorded prepares are small, because the cluster kept
+up. *Merged* ones have up to 4,000 requests or 1 MiB, as under a backlog. `season` was recorded below its rate, at which release 0.6 saturates. *One show* is `tour`
+with a single show. The processor is a virtual AMD EPYC.
+
+RESULTS
+
+## Decisions
+
+**Validate, do not reorder.** The workers compute results from the state before a series, with the keys that they have read. The commit keeps a result
+unless one of those has been written. So the log order stays, and whether to evaluate is a local choice.
+
+**Sequences are predicted.** Each result has the number of earlier events. Patching it at the commit would move every result's cache line to that thread. Admit
+predicts it instead, as if each idempotency key were new. A wrong prediction discards the later results, and starts a new series.
+
+**The commit prefetches only for what it executes.** The workers copy the commands that they could not answer into one buffer, which the existing prefetcher
+reads as if it were the prepare. So the prefetcher did not change, and a library's `Prefetcher` works too.
+
+**Keys come from the places that all rules write through** (`inventory/write_keys.go`), and any privileged operation discards everything. The evaluator
+shares the conditions of the direct paths. Of 17 deliberate faults, each in one line, the comparison of schedules finds 15. The other two are redundant today: a slot
+changes only with its ticket, and a new ID gets no tombstone without a reservation or a record. The first version of that test missed five, because its traffic had
+almost no successful transfer or cancellation, and no lagging sweep. The simulator finds omitted read keys in 9 of 40 seeds, and passed SEEDS new ones.
+
+**Finish is a stage, not shards.** The digest and the reply cache take 40 to 70 ns, a tenth of apply. On the primary's encode thread they cost apply
+nothing, need no wake-up, and keep one writer per chunk. That thread would limit the rate from about 12,000,000 requests/s. The hash of the changes stays in apply, while the records are in its cache.
+A backup still finishes on the thread that applies. I tried both other threads for it, but in three scripted simulations a returning replica then never caught up: those
+give the encode or the decode worker a delay that only the primary paid so far.
+
+**Workers are goroutines that end.** An idle pool has no thread and no memory. With up to 3 CPUs there is no pool.
+
+**A worker polls in proportion to its work.** Apply with forced evaluation of `tour`, relative to one worker, in series of 1,024. Each is one run on a busy machine, scaled by the time of admit in that run:
+
+| Polling | Workers | Gain | CPU time, ns per request |
+| --- | --- | --- | --- |
+| | 1 | 1 | 730 |
+| 50 µs | 6 | 1.10 | 1,360 |
+| 1 ms | 2 | 1.16 | 1,180 |
+| 1 ms | 3 | 1.22 | 1,550 |
+| 1 ms | 6 | 1.35 | 2,520 |
+| 4 times its work | 6 | 1.24 | 2,040 |
+| 4 times its work, series of 4,096 (chosen) | 6 | 1.28 | 1,620 |
+
+I had expected a start to be cheap beside a series. It takes 50 to 80 µs, which is longer than the evaluation of 1,024 requests on six threads.
+
+**Trials turn evaluation on.** It needs answers for 40% of the requests, and 10% less elapsed time than a neighboring period without it. That also covers workers that get no
+CPU: a worker that is paused in a job must be waited for, because it reads the state that the commit would write. With three replicas and the generator on 8 CPUs,
+`tour_pipelined --packs` saturated at 1,279,000 to 1,413,000/s, and without evaluation at 1,315,000 to 1,343,000/s (three alternating runs each).
+
+**Decode and encode use workers only while they limit the rate.** At first they did for every large prepare. That added 25 to 50% CPU time and gained nothing, since they wait for apply.
+
+**The cache of classes grows.** The profile of `season` showed that its 16,000 classes, each with a key for searches and one for counts, emptied the 4,096 entries again and again. A search then
+took the general path, for which nothing is prefetched.
+
+## Where apply's time goes now
+
+Percent of apply, with merged prepares:
+
+| | `season` | `returns` |
+| --- | --- | --- |
+| Prefetching, which includes the stalls of a full queue of misses | 30 | 23 |
+| Holds in a show | 27 | 25 |
+| of which tickets, customers and the index | 16 | 14 |
+| of which the search, with the refresh of counters | 5 | 5 |
+| Confirmations and releases of a reservation | 20 | 37 |
+| of which identities and records of ended holds | 6 | 19 |
+| Best available in a section | 9 | under 2 |
+| Named seats | 4 | under 2 |
+| Sweep | 2 | under 1 |
+
+No function has more than 10% itself. A request of `season` takes twice as long as one of `returns` in the same functions, because its 19,200,000 seats miss the caches. So
+lanes suit it: each has its own misses. `returns` has one show, and needs cheaper releases first. They probe the ended holds and the tombstones several times.
+
+## How lanes fit in
+
+- **Decode** has jobs by pack, and can sort each job's commands by lane. **Admit** already assigns the sequences, and each result has a fixed offset. So lanes can write results in any order.
+- A lane is one job of a `workerpool.Group`, in the place of `commitSeries`. Each has its own `conflict.Set`, and its own `evaluationSelector`, so a sold-out show is evaluated while another sells. A job may
+  call `Run` on another group, because a caller never waits for a job that has not started.
+- **Finish** needs only a task whose lanes are all done, and follows the log order by itself. Lanes can therefore run several prepares apart. The hash of the changes must become one per lane.
+- Two things are missing. The pool hands out jobs in order, so a lane needs affinity to keep its cache. And a predicted sequence must become exact, by looking up idempotency keys in admit, because a lane cannot be
+  discarded like an answer.
+
+## Not done
+
+- The workers do not copy snapshots.
+- Requests with an idempotency key or with limits of a credential are not evaluated, and neither are lookups once a channel holds a seat. So HTTP's writes gain nothing.
+- Small prepares are not merged for a replay, so a restart gains less than a saturated primary.
