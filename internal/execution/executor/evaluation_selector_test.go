@@ -54,7 +54,7 @@ func TestOnlyABusyStageIsSaturated(t *testing.T) {
 	for _, test := range []struct {
 		busyPercent time.Duration
 		expected    bool
-	}{{35, false}, {80, true}, {35, true}, {10, false}} {
+	}{{45, false}, {80, true}, {45, true}, {30, false}} {
 		for range 100 {
 			load.addWork(now, now.Add(time.Millisecond*test.busyPercent/100))
 			now = now.Add(time.Millisecond)

@@ -5,7 +5,7 @@ import "time"
 const (
 	stageLoadPeriod = 20 * time.Millisecond
 	// Each thread has two stages, so a stage limits the rate from about half of the time. The workers lower that share.
-	minSaturatedLoad, maxUnsaturatedLoad = 0.5, 0.2
+	minSaturatedLoad, maxUnsaturatedLoad = 0.5, 0.4
 )
 
 // stageLoad finds out whether a stage limits the rate. Otherwise workers would only add CPU time to it.

@@ -41,9 +41,8 @@ func (g *Group) Run(pool *Pool, jobCount int, job Job) {
 	g.pendingCount.Store(int64(jobCount) + 1)
 	g.nextJob.Store(uint64(jobCount) << 32)
 	element := pool.addGroup(g)
-	if element != nil && pool.runningWorkers.Load() == 0 {
-		pool.startWorker()
-		pool.startWorker() // The runtime delays the last new goroutine, in case that this one blocks.
+	if element != nil {
+		pool.startWorkers(2 + jobCount/jobsPerStartedWorker)
 	}
 	g.runJobs(0)
 	if element != nil {

@@ -21,10 +21,12 @@ const (
 	reservedCPUCount = 2
 	// maxGroupCount bounds the concurrent calls of Group.Run that get workers.
 	maxGroupCount = 8
+	// jobsPerStartedWorker jobs repay the start of a worker.
+	jobsPerStartedWorker = 3
 
 	// A start takes about minPollDuration, so a worker polls for the next job. It may poll pollFactor times as long as
 	// it has worked, which ends the workers that a series of computations does not need.
-	minPollDuration, maxPollDuration = 50 * time.Microsecond, 2 * time.Millisecond
+	minPollDuration, maxPollDuration = 50 * time.Microsecond, 500 * time.Microsecond
 	pollFactor                       = 4
 )
 
@@ -63,11 +65,14 @@ func (p *Pool) addGroup(g *Group) *atomic.Pointer[Group] {
 	return nil
 }
 
-// startWorker starts one that is not running, if there is one.
-func (p *Pool) startWorker() {
-	worker := bits.TrailingZeros32(^(p.runningWorkers.Load() | 1))
-	if bit := uint32(1) << worker; worker < p.workerCount && p.runningWorkers.Or(bit)&bit == 0 {
-		go p.runWorker(worker)
+// startWorkers makes the workers below workerCount run.
+func (p *Pool) startWorkers(workerCount int) {
+	required := uint32(uint64(1)<<min(workerCount, p.workerCount) - 2)
+	if required&^p.runningWorkers.Load() == 0 {
+		return
+	}
+	for missing := required &^ p.runningWorkers.Or(required); missing != 0; missing &= missing - 1 {
+		go p.runWorker(bits.TrailingZeros32(missing))
 	}
 }
 
@@ -81,9 +86,6 @@ func (p *Pool) runWorker(worker int) {
 			return
 		}
 		pollDuration := time.Since(start)
-		if group.countUnclaimedJobs() > 2*bits.OnesCount32(p.runningWorkers.Load()) {
-			p.startWorker() // The caller has no time for that.
-		}
 		group.runJobs(worker)
 		workDuration := time.Since(start) - pollDuration
 		timeout = min(max(timeout-pollDuration+pollFactor*workDuration, minPollDuration), maxPollDuration)
