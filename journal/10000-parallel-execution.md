@@ -2,18 +2,41 @@
 
 ## Problem
 
-One thread applies every request. In a replay of `tour` it is busy all the time, at about 450 ns per request, while decode and admit take 150 ns
-and encode 35 ns on their threads. The goal is 2.5 times the rate of release 0.6 on 8 CPUs, for `tour`, `season` and `on_sale`. This entry is the
+One thread applies every request. In a replay of `tour` it is busy all the time, at 450 to 750 ns per request, while decode with admit takes a third
+of that and encode a tenth. The goal is 2.5 times the rate of release 0.6 on 8 CPUs, for `tour`, `season` and `on_sale`. This entry is the
 part that needs no new format. Writes stay on one thread, so it cannot reach that goal.
 
 ## Method
 
 `tools/replaybench` records a workload with `--packs` from release 0.6, and replays it through the primary's stages. Each replay reproduced the results, the
-digest and the state hash of release 0.6, and with the recorded prepares also each logged digest. The recorded prepares are small, because the cluster kept
-up. *Merged* ones have up to 4,000 requests or 1 MiB, as under a backlog. `season` was recorded below its rate, at which release 0.6 saturates. *One show* is `tour`
+digest and the state hash of release 0.6, and with the recorded prepares also each logged digest. The prepares were
+merged up to 4,000 requests or 1 MiB, as under a backlog. `season` was recorded below its rate, at which release 0.6 saturates. *One show* is `tour`
 with a single show. The processor is a virtual AMD EPYC.
 
-RESULTS
+## Results
+
+Thousands of requests per second on 8 CPUs of a quiet 32-core machine, which ran four replays at a time. Each cell is the range of three alternating runs.
+
+| | `tour` | `season` | `returns` | `on_sale` | One show |
+| --- | --- | --- | --- | --- | --- |
+| Release 0.6 | 1,307 to 1,339 | 305 to 331 | 945 to 1,055 | 979 to 1,114 | 2,941 to 3,123 |
+| One worker: the finish stage, and the cache of classes | 1,399 to 1,469 | 401 to 429 | 1,065 to 1,114 | 1,177 to 1,243 | 3,289 to 3,558 |
+| Six workers, without parallel decode and encode | | | | | 4,271 to 4,873 |
+| Six workers, evaluation forced | 1,424 to 1,475 | 369 to 386 | 920 to 1,060 | 1,034 to 1,089 | 6,770 to 6,974 |
+| The same, with workers that always poll | 1,711 to 1,796 | | | | |
+| **Default** | 1,436 to 1,467 | 383 to 434 | 1,017 to 1,170 | 1,124 to 1,245 | 6,530 to 7,463 |
+| Its median over that of 0.6 | 1.10 | 1.35 | 1.09 | 1.14 | 2.45 |
+| Requests that forced evaluation answers | 73% | 11% | 21% | 33% | 93% |
+| CPU time on two cores over that of 0.6, medians | 1.04 | 0.80 | 1.00 | 1.10 | 1.01 |
+
+The cache of classes matters only for `season`: by itself it lowered apply from 2,891 to 2,072 ns (one run each on a busy machine). The last row has the recorded prepares and no pipeline.
+
+**So the goal of 2.5 is missed on all three workloads.** Evaluation pays only once a sale is sold out. On `tour` the commit alone takes three quarters of the time that remains, for a fifth of
+the requests.
+
+In those runs the caller started two workers, and each worker a further one. They arrived too late for a series, which is why polling gained so much. The caller now starts all that the jobs need.
+That change has no measurement on a quiet machine.
+
 
 ## Decisions
 
@@ -29,7 +52,7 @@ reads as if it were the prepare. So the prefetcher did not change, and a library
 **Keys come from the places that all rules write through** (`inventory/write_keys.go`), and any privileged operation discards everything. The evaluator
 shares the conditions of the direct paths. Of 17 deliberate faults, each in one line, the comparison of schedules finds 15. The other two are redundant today: a slot
 changes only with its ticket, and a new ID gets no tombstone without a reservation or a record. The first version of that test missed five, because its traffic had
-almost no successful transfer or cancellation, and no lagging sweep. The simulator finds omitted read keys in 9 of 40 seeds, and passed SEEDS new ones.
+almost no successful transfer or cancellation, and no lagging sweep. The simulator finds omitted read keys in 9 of 40 seeds, and passed 10,000 new ones.
 
 **Finish is a stage, not shards.** The digest and the reply cache take 40 to 70 ns, a tenth of apply. On the primary's encode thread they cost apply
 nothing, need no wake-up, and keep one writer per chunk. That thread would limit the rate from about 12,000,000 requests/s. The hash of the changes stays in apply, while the records are in its cache.
@@ -48,9 +71,9 @@ give the encode or the decode worker a delay that only the primary paid so far.
 | 1 ms | 3 | 1.22 | 1,550 |
 | 1 ms | 6 | 1.35 | 2,520 |
 | 4 times its work | 6 | 1.24 | 2,040 |
-| 4 times its work, series of 4,096 (chosen) | 6 | 1.28 | 1,620 |
+| 4 times its work, series of 4,096 | 6 | 1.28 | 1,620 |
 
-I had expected a start to be cheap beside a series. It takes 50 to 80 µs, which is longer than the evaluation of 1,024 requests on six threads.
+I had expected a start to be cheap beside a series. It takes about 80 µs, which is longer than the evaluation of 1,024 requests on six threads.
 
 **Trials turn evaluation on.** It needs answers for 40% of the requests, and 10% less elapsed time than a neighboring period without it. That also covers workers that get no
 CPU: a worker that is paused in a job must be waited for, because it reads the state that the commit would write. With three replicas and the generator on 8 CPUs,
