@@ -1,6 +1,7 @@
 package clients
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -22,6 +23,7 @@ const (
 	faultDuration  = 3 * time.Second
 	// observationDuration follows the fault.
 	observationDuration = 4 * time.Second
+	recoveryGoal        = 2 * time.Second
 	bucketDuration      = 250 * time.Millisecond
 )
 
@@ -76,11 +78,10 @@ func (l *recoveryLoad) measureCapacity(duration time.Duration) float64 {
 	return float64(count.Load()) / time.Since(startTime).Seconds()
 }
 
-// runFault returns the time from the end of the fault to the end of the last interval in which over 5% of the new calls
-// failed, and the results per second during the fault. A result that comes after maxTryCount timeouts is a failure.
-func (l *recoveryLoad) runFault(
-	rate float64, timeout time.Duration, isStall bool,
-) (recoveryTime time.Duration, faultRate float64) {
+// runFault reports the time from the end of the fault to the end of the last interval in which over 5% of the new calls
+// failed, and the successful share of the calls that begin after recoveryGoal. A result that comes after maxTryCount
+// timeouts is a failure.
+func (l *recoveryLoad) runFault(b *testing.B, rate float64, timeout time.Duration, isStall bool) {
 	const faultEnd = warmupDuration + faultDuration
 	var callCounts, failureCounts [(faultEnd + observationDuration) / bucketDuration]atomic.Int64
 	var faultResultCount atomic.Int64
@@ -114,12 +115,21 @@ func (l *recoveryLoad) runFault(
 		}
 	}
 	calls.Wait()
+	var recoveryTime time.Duration
+	var lateCallCount, lateFailureCount int64
 	for bucket := range callCounts {
-		if 20*failureCounts[bucket].Load() > callCounts[bucket].Load() {
-			recoveryTime = max(time.Duration(bucket+1)*bucketDuration-faultEnd, 0)
+		callCount, failureCount := callCounts[bucket].Load(), failureCounts[bucket].Load()
+		endTime := time.Duration(bucket+1)*bucketDuration - faultEnd
+		if 20*failureCount > callCount {
+			recoveryTime = max(endTime, 0)
+		}
+		if endTime > recoveryGoal {
+			lateCallCount, lateFailureCount = lateCallCount+callCount, lateFailureCount+failureCount
 		}
 	}
-	return recoveryTime, float64(faultResultCount.Load()) / faultDuration.Seconds()
+	b.ReportMetric(recoveryTime.Seconds(), "s-to-recover")
+	b.ReportMetric(100-100*float64(lateFailureCount)/float64(lateCallCount), "%-successful")
+	b.ReportMetric(float64(faultResultCount.Load())/faultDuration.Seconds(), "calls/s-in-fault")
 }
 
 func (l *recoveryLoad) checkNotAppliedOrders() {
@@ -144,7 +154,10 @@ func BenchmarkRecovery(b *testing.B) {
 			b.Cleanup(func() { require.NoError(b, processes.Close()) })
 			cluster := testCluster{processes, b}
 			gatewayIDs := cluster.GetNodeIDs()[len(cluster.Config.Replicas):]
-			cluster.importShow(1, "section,capacity\nLawn,4000000\n")
+			admin := newGoDriver(b, cluster.getEndpoints("admin", cluster.Config.Gateways...)).client
+			_, err = admin.ApplyChain(b.Context(),
+				reservation.NewCreateShow(1, 0), reservation.NewCreatePool(1, 0, 4_000_000))
+			require.NoError(b, errors.Join(err, admin.Close()))
 			require.NoError(b, cluster.Stutter(14*time.Millisecond, 15*time.Millisecond, gatewayIDs...))
 			d := startDriver(b, current, cluster.getEndpoints("sales", cluster.Config.Gateways...))
 			load := recoveryLoad{b, cluster, d, make(chan reservation.ID, 100)}
@@ -153,11 +166,9 @@ func BenchmarkRecovery(b *testing.B) {
 			for _, timeout := range []time.Duration{250 * time.Millisecond, time.Second, 3 * time.Second} {
 				for _, fault := range []string{"stall", "overload"} {
 					b.Run(fmt.Sprintf("%s/%v", fault, timeout), func(b *testing.B) {
-						recoveryTime, faultRate := load.runFault(0.6*capacity, timeout, fault == "stall")
+						load.runFault(b, 0.6*capacity, timeout, fault == "stall")
 						b.ReportMetric(0, "ns/op")
 						b.ReportMetric(capacity, "calls/s")
-						b.ReportMetric(faultRate, "calls/s-in-fault")
-						b.ReportMetric(recoveryTime.Seconds(), "s-to-recover")
 						load.checkNotAppliedOrders()
 					})
 				}
