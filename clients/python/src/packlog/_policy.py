@@ -425,7 +425,8 @@ class Policy:
         attempt.headers = attempt.headers | {_TIMEOUT_HEADER: str(math.ceil(timeout * 1000))}
         start_time = time.monotonic()
         response = yield attempt
-        is_fast = time.monotonic() - start_time < timeout / 2
+        duration = time.monotonic() - start_time
+        is_fast = duration < self.directory.get_silence_timeout() / 2
         try:
             answer = self._decode_answer(attempt.node, request, response)
         except RejectionError:
@@ -434,7 +435,7 @@ class Policy:
         if not isinstance(answer, Failure):
             state.window.record_result(is_fast=is_fast)
             return answer
-        if answer.overload_delay and not is_fast:  # The node has waited until the timeout, as a silent one does.
+        if answer.overload_delay and duration >= timeout / 2:  # The node has waited as long as a silent one.
             answer.is_silence, answer.overload_delay = True, 0
         if answer.is_transient:
             state.window.record_failure(state.ticket, is_overload=answer.is_silence or answer.overload_delay > 0)

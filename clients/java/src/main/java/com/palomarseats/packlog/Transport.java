@@ -148,7 +148,8 @@ final class Transport {
   private <T> T sendCountedAttempt(
       Node node, Request<T> request, FencingToken token, int silenceMillis, CallWindow.Ticket ticket)
       throws AttemptException {
-    long slowMillis = Clock.getMillis() + computeAnnouncedMillis(silenceMillis) / 2;
+    long startMillis = Clock.getMillis();
+    long slowMillis = startMillis + directory.getSilenceTimeoutMillis() / 2;
     try {
       T result = sendAttempt(node, request, token, silenceMillis);
       window.recordResult(Clock.getMillis() < slowMillis);
@@ -161,7 +162,8 @@ final class Transport {
       if (failure.kind != AttemptException.Kind.FENCED) {
         window.recordFailure(ticket, isOverloaded || failure.kind == AttemptException.Kind.SILENCE);
       }
-      if (isOverloaded && Clock.getMillis() >= slowMillis) { // The node has waited as long as a silent one.
+      // The node has waited as long as a silent one.
+      if (isOverloaded && Clock.getMillis() - startMillis >= computeAnnouncedMillis(silenceMillis) / 2) {
         throw new AttemptException(
             AttemptException.Kind.SILENCE, failure.code, failure.getMessage(), failure.mayApply, 0);
       }
