@@ -43,6 +43,9 @@ func (m *Machine) holdBestAvailable(
 	if status != reservation.StatusOK {
 		return status
 	}
+	if m.usesSeatIndex(s) {
+		order.class = filter.code
+	}
 	return m.createHolds(event, result, s, firstSeat, &order)
 }
 

@@ -2,7 +2,6 @@ package inventory
 
 import (
 	"math"
-	"slices"
 
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -13,8 +12,11 @@ import (
 // checkChainIdentities returns StatusOK if no operation ID of the chain is used. Otherwise it returns the index of the
 // first event with a used one, and that event's status. It sets m.chainContext.
 func (m *Machine) checkChainIdentities(events []reservation.Event) (usedIndex int, status reservation.Status) {
-	isIdentified := func(event reservation.Event) bool { return hasOperationID(&event) }
-	if !m.hasRule(ruleChainIdentities) || !slices.ContainsFunc(events, isIdentified) {
+	isIdentified := false
+	for index := range events {
+		isIdentified = isIdentified || hasOperationID(&events[index])
+	}
+	if !m.hasRule(ruleChainIdentities) || !isIdentified {
 		return 0, reservation.StatusOK
 	}
 	m.chainContext = hashChainContext(events)

@@ -12,6 +12,8 @@ const (
 	minClassSlotsPerShow, maxClassSlotsPerShow = 8, 64
 	// spareClassShowCount is added to the number of shows, so that one show can have many classes.
 	spareClassShowCount = 64
+	// A table with fewer than minDenseClassSlotCount slots is at most an eighth full, so that few keys collide.
+	minDenseClassSlotCount = 4096
 	// maxClassProbeCount bounds the cost of keys that collide.
 	maxClassProbeCount = 8
 )
@@ -42,6 +44,7 @@ type resolvedClass struct {
 }
 
 // getClassKeyParts returns all that findSearchClasses reads of a hold or a commandCount, and its hash, which is even.
+// The low byte of scope has further bits of the hash.
 func getClassKeyParts(event *reservation.Event) (names *classNameWords, scope uint64, hash uint32) {
 	names, scope = (*classNameWords)(unsafe.Pointer(&event.UserData)), makeKey(event.Show, uint32(event.Flags)<<8|1)
 	if event.Operation != reservation.OperationLookupAvailability {
@@ -50,7 +53,8 @@ func getClassKeyParts(event *reservation.Event) (names *classNameWords, scope ui
 	isSearch := toBit(event.Operation == reservation.OperationHoldInShow)
 	scope |= uint64(event.Section&reservation.SearchPriceLevels&-isSearch) << 16
 	high, low := bits.Mul64(names[2]+names[1]*5+0xa0761d6478bd642f, scope+names[0]*3+names[3]*9+0xe7037ed1a0b428db)
-	return names, scope, uint32((high^low)*0x9e3779b97f4a7c15>>32) &^ 1
+	product := (high ^ low) * 0x9e3779b97f4a7c15
+	return names, scope | product>>56, uint32(product>>24) &^ 1
 }
 
 // invalidateShow makes the entries of a show stale.
@@ -82,6 +86,19 @@ func (c *classCache) findSlot(event *reservation.Event) (slot *resolvedClass, ha
 		slot = &c.slots[c.getSlotIndex(hash)]
 	}
 	return slot, false
+}
+
+// guessSlot is findSlot for the prefetcher. It compares no names, and returns nil if no slot has scope.
+func (c *classCache) guessSlot(scope uint64, hash uint32) *resolvedClass {
+	for count := 0; count < maxClassProbeCount && len(c.slots) != 0; count++ {
+		switch slot := &c.slots[c.getSlotIndex(hash+uint32(count))]; slot.scope {
+		case scope:
+			return slot
+		case 0:
+			return nil
+		}
+	}
+	return nil
 }
 
 // probeClass returns the cached entry of event, or nil. It writes nothing.
@@ -120,12 +137,13 @@ func (m *Machine) resolveClass(event *reservation.Event) *resolvedClass {
 	return entry
 }
 
-// growClassCache replaces a table that is half full by a larger, empty one. Copying the entries would delay one
+// growClassCache replaces a table that is too full by a larger, empty one. Copying the entries would delay one
 // request by the page faults of the whole table.
 func (index *seatIndex) growClassCache(showCount int) {
 	c := &index.classCache
 	slotCount := len(c.slots)
-	if 2*c.usedCount >= slotCount && 2*slotCount <= maxClassSlotsPerShow*(showCount+spareClassShowCount) {
+	isFull := 2*c.usedCount >= slotCount || 8*c.usedCount >= slotCount && slotCount < minDenseClassSlotCount
+	if isFull && 2*slotCount <= maxClassSlotsPerShow*(showCount+spareClassShowCount) {
 		slotCount = max(2*slotCount, 1<<bits.Len(uint(minClassSlotsPerShow*showCount)))
 		index.discardedSize += len(c.slots) * int(unsafe.Sizeof(resolvedClass{}))
 		c.slots, c.usedCount = allocateSlice[resolvedClass](index, slotCount), 0

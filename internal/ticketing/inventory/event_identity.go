@@ -78,11 +78,11 @@ func (c *chainContext) matchesStoredHash(storedHash uint64) bool {
 }
 
 func hashChainContext(events []reservation.Event) (context chainContext) {
-	for index, event := range events {
-		if event.Operation.IsReadOnly() || hasOperationID(&event) {
+	for index := range events {
+		if events[index].Operation.IsReadOnly() || hasOperationID(&events[index]) {
 			continue
 		}
-		predecessorCount := countPredecessors(events, index)
+		event, predecessorCount := events[index], countPredecessors(events, index)
 		hash := hashWrite(&event, predecessorCount)
 		context.hash += hash
 		if event.Operation.IsHold() {

@@ -283,9 +283,31 @@ func (m *Machine) recordOrderIdentity(event *reservation.Event, tickets []uint32
 	return reservation.StatusOK
 }
 
+// areHeldInOneSection reports whether recordBlockChanges can describe the end of one reservation's holds.
+func (m *Machine) areHeldInOneSection(tickets []uint32) bool {
+	for _, index := range tickets {
+		t := m.tickets.get(index)
+		if t.State != reservation.SeatHeld || t.Section != m.tickets.get(tickets[0]).Section {
+			return false
+		}
+	}
+	return len(tickets) != 0
+}
+
 func (m *Machine) freeOrderTickets(operation reservation.Operation, tickets []uint32) {
 	m.deferIndexing()
 	defer m.resumeIndexing()
+	if m.areHeldInOneSection(tickets) {
+		var owner ticketOwner
+		m.openOwner(&owner, m.tickets.get(tickets[0]).Section, m.tickets.get(tickets[0]).Reservation)
+		m.recordBlockChanges(operation, tickets, reservation.SeatFree)
+		for _, index := range tickets {
+			t := m.tickets.mutate(index)
+			m.returnInventory(owner.section, index, t)
+			m.deleteTicket(&owner, index, t)
+		}
+		return
+	}
 	for _, index := range tickets {
 		t := m.tickets.mutate(index)
 		var owner ticketOwner

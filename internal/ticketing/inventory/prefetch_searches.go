@@ -19,6 +19,13 @@ type predictionHint struct {
 	quantity               uint8
 }
 
+// classHint belongs to a hold in a show. It has results of getClassKeyParts.
+type classHint struct {
+	scope             uint64
+	hash, eventOffset uint32
+	quantity          uint8
+}
+
 // groupHint is a group whose seats will change.
 type groupHint struct {
 	indexed *indexedSection
@@ -26,29 +33,30 @@ type groupHint struct {
 }
 
 type predictionHints struct {
-	// These have offsets of events.
-	classEvents, classSlots          hintList[uint32]
+	classEvents                      hintList[uint32] // See ownedEvents.
+	classSlots                       hintList[classHint]
 	searchedSections                 hintList[seatHint]
 	classes, counters, parts, blocks hintList[predictionHint]
 	changedCounters                  hintList[*classCounter]
 	changedSections                  hintList[groupHint]
 }
 
-// viewHintedEvent returns nil for some offsets that are left from an earlier prepare, and any bytes for the others.
-func (p *prefetcher) viewHintedEvent(offset uint32) *reservation.Event {
-	if int(offset)+reservation.EventSize > len(p.commands) {
-		return nil
-	}
-	return viewEvent(p.commands[offset:])
-}
+// maxCachedClassCount is the number of classes up to which their slots and their summaries stay in the CPU cache.
+const maxCachedClassCount = 512
 
 func (m *Machine) prefetchClassSlots() {
 	p, cache := m.prefetcher, &m.seatIndex.classCache
 	for _, offset := range p.classEvents.takeAll() {
 		event := viewEvent(p.commands[offset:])
-		_, _, hash := getClassKeyParts(event)
-		p.queue.AddPair(prefetch.GetElementAddress(cache.slots, cache.getSlotIndex(hash)), prefetch.LineSize)
-		p.classSlots.addIf(event.Operation == reservation.OperationHoldInShow, offset)
+		_, scope, hash := getClassKeyParts(event)
+		isSearch, quantity := event.Operation == reservation.OperationHoldInShow, uint8(event.Quantity)
+		if cache.usedCount > maxCachedClassCount {
+			p.queue.AddPair(prefetch.GetElementAddress(cache.slots, cache.getSlotIndex(hash)), prefetch.LineSize)
+			p.classSlots.addIf(isSearch, classHint{scope, hash, offset, quantity})
+		} else if entry := cache.guessSlot(scope, hash); entry != nil && entry.class != nil {
+			p.classes.addIf(toBit(isSearch)&toBit(entry.class.root.blockBound >= quantity) != 0,
+				predictionHint{class: entry.class, showIndex: entry.showIndex, eventOffset: offset, quantity: quantity})
+		}
 	}
 }
 
@@ -78,17 +86,13 @@ func (m *Machine) advanceSearchSteps() {
 			p.counters.add(hint)
 		}
 	}
-	for _, offset := range p.classSlots.takeAll() {
-		event := p.viewHintedEvent(offset)
-		if event == nil {
-			continue
-		}
-		if entry, hasKey := cache.findSlot(event); hasKey {
+	for _, hint := range p.classSlots.takeAll() {
+		if entry := cache.guessSlot(hint.scope, hint.hash); entry != nil {
 			m.prefetchShow(entry.showIndex)
-			p.queue.Add(prefetch.GetElementAddress(cache.generations, entry.showIndex))
+			p.queue.AddIf(p.hasManyShows, prefetch.GetElementAddress(cache.generations, entry.showIndex))
 			p.queue.AddPair(prefetch.GetAddress(entry.class), prefetch.LineSize)
 			p.classes.addIf(entry.class != nil, predictionHint{
-				class: entry.class, showIndex: entry.showIndex, eventOffset: offset, quantity: uint8(event.Quantity),
+				class: entry.class, showIndex: entry.showIndex, eventOffset: hint.eventOffset, quantity: hint.quantity,
 			})
 		}
 	}
@@ -97,14 +101,14 @@ func (m *Machine) advanceSearchSteps() {
 // prefetchSearchedSection continues with a best available hold, whose section has its counters loaded.
 func (m *Machine) prefetchSearchedSection(seats seatHint) {
 	p, indexed := m.prefetcher, getOptional(m.seatIndex.sections, seats.index)
-	event := p.viewHintedEvent(seats.eventOffset)
-	if indexed == nil || event == nil {
+	// The hint may be left from the previous prepare.
+	if indexed == nil || int(seats.eventOffset)+reservation.EventSize > len(p.commands) {
 		return
 	}
 	if m.prefetchCustomer(m.sections.get(seats.index).Show, seats.eventOffset); !p.hasLargeIndex {
 		return
 	}
-	var code reservation.ClassCode
+	event, code := viewEvent(p.commands[seats.eventOffset:]), reservation.ClassCode(0)
 	if event.Flags&reservation.FlagClass != 0 {
 		if entry, hasKey := m.seatIndex.classCache.findSlot(event); hasKey {
 			code = entry.getFirstCode()
@@ -153,8 +157,11 @@ func (m *Machine) prefetchBlock(hint *predictionHint) {
 		starts &= uint64(int64(starts) >> (toBit(distance > 1) + toBit(distance > 2)))
 		if starts != 0 {
 			seat := uint32(parts[index].group)*groupSize + uint32(bits.TrailingZeros64(starts))
-			address := m.slots.getAddress(m.sections.get(counter.sectionIndex).FirstSlot + seat)
-			m.prefetcher.queue.AddPair(address, uintptr(distance)*unsafe.Sizeof(slot{}))
+			queue, s := &m.prefetcher.queue, m.sections.get(counter.sectionIndex)
+			queue.AddPair(m.slots.getAddress(s.FirstSlot+seat), uintptr(distance)*unsafe.Sizeof(slot{}))
+			if counter.code.GetPriceLevelNumber() == 0 && s.HasClasses { // See recordTicketClasses.
+				m.classGroups.queueElement(queue, (s.FirstSlot+seat)/groupSize)
+			}
 			return
 		}
 	}

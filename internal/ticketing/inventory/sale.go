@@ -268,6 +268,7 @@ func (m *Machine) sellTickets(event *reservation.Event, tickets []uint32) reserv
 	status := reservation.StatusRepeated
 	m.deferIndexing()
 	defer m.resumeIndexing()
+	isBlock := m.areHeldInOneSection(tickets)
 	for _, index := range tickets {
 		if m.tickets.get(index).State == reservation.SeatSold {
 			continue
@@ -283,7 +284,12 @@ func (m *Machine) sellTickets(event *reservation.Event, tickets []uint32) reserv
 		m.uncountHeldSeat(index)
 		m.saveHoldUserData(index, t, event)
 		t.replaceUserData(event)
-		m.recordChange(reservation.OperationConfirm, index, reservation.SeatSold)
+		if !isBlock {
+			m.recordChange(reservation.OperationConfirm, index, reservation.SeatSold)
+		}
+	}
+	if isBlock {
+		m.recordBlockChanges(reservation.OperationConfirm, tickets, reservation.SeatSold)
 	}
 	return status
 }
