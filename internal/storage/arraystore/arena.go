@@ -16,12 +16,27 @@ const (
 )
 
 // Arena allocates a state machine's derived data contiguously, and with huge pages once it is large. All of its memory
-// is freed when the Arena becomes unreachable. The garbage collector does not scan that memory: a pointer in it keeps
-// nothing alive, and a pointer to it does not keep the Arena alive. The zero value is empty.
+// is freed by Free, or when the Arena becomes unreachable. The garbage collector does not scan that memory: a pointer
+// in it keeps nothing alive, and a pointer to it does not keep the Arena alive. The zero value is empty.
 type Arena struct {
 	heapBlocks [][]byte
+	mappings   []arenaMapping
 	unused     []byte
 	usedSize   int
+}
+
+type arenaMapping struct {
+	memory  []byte
+	cleanup runtime.Cleanup
+}
+
+// Free invalidates all allocations, and leaves the Arena empty.
+func (a *Arena) Free() {
+	for _, mapping := range a.mappings {
+		mapping.cleanup.Stop()
+		unmapMemory(mapping.memory)
+	}
+	*a = Arena{}
 }
 
 // GetUsedSize returns the sum of the sizes of all allocations, each rounded up to a cache line.
@@ -44,7 +59,7 @@ func (a *Arena) allocateBlock(size int) []byte {
 		// Beyond a limit of the address space, the heap may still have room.
 		if block, err := reserveAddressSpace(roundUp(size, hugePageSize)); err == nil {
 			_ = unix.Madvise(block, selectHugePageAdvice()) // A kernel without huge pages is only slower.
-			runtime.AddCleanup(a, unmapMemory, block)
+			a.mappings = append(a.mappings, arenaMapping{block, runtime.AddCleanup(a, unmapMemory, block)})
 			return block
 		}
 	}

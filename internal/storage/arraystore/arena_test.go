@@ -26,5 +26,7 @@ func TestArenaAllocationsAreZeroAlignedAndDisjoint(t *testing.T) {
 			t.Fatalf("the allocation of %d elements was overwritten", count)
 		}
 	}
-	runtime.KeepAlive(arena)
+	if arena.Free(); arena.GetUsedSize() != 0 {
+		t.Errorf("GetUsedSize() = %d after Free, expected 0", arena.GetUsedSize())
+	}
 }

@@ -43,11 +43,11 @@ type resolvedClass struct {
 	class *indexedClass
 }
 
-// getClassKeyParts returns all that findSearchClasses reads of a hold or a commandCount, and its hash, which is even.
+// getClassKeyParts returns all that findSearchClasses reads of event, and its hash, which is even.
 // The low byte of scope has further bits of the hash.
 func getClassKeyParts(event *reservation.Event) (names *classNameWords, scope uint64, hash uint32) {
 	names, scope = (*classNameWords)(unsafe.Pointer(&event.UserData)), makeKey(event.Show, uint32(event.Flags)<<8|1)
-	if event.Operation != reservation.OperationLookupAvailability {
+	if event.Operation.IsHold() {
 		names = (*classNameWords)(unsafe.Pointer(&event.TargetReservationID)) // OperationID follows it.
 	}
 	isSearch := toBit(event.Operation == reservation.OperationHoldInShow)

@@ -2,6 +2,7 @@ package inventory
 
 import (
 	"bytes"
+	"math"
 	"reflect"
 	"slices"
 	"strconv"
@@ -193,20 +194,32 @@ func TestMoreClassesThanTheCacheHolds(t *testing.T) {
 	p.searchEachShow(2, 1)
 }
 
+// TestDiscardedIndexesAreFreed frees them between the holds of one chain, whose failure must still restore the index.
 func TestDiscardedIndexesAreFreed(t *testing.T) {
-	p := newMachinePair(t, 2)
-	for resetCount := 0; resetCount < 2; {
-		initialSize := p.seatIndex.getUsedSize()
-		for range 200 {
-			p.discardIndexedSection(1)
-			p.getIndexedShow(p.findShow(0))
-		}
-		p.comparePrepare(reservation.NewHoldInShow(0, 2, p.drawID(), p.drawID(), 20).WithClass(getTourClass(1)))
-		size := p.seatIndex.getUsedSize()
-		if size > 2*maxDiscardedSize {
-			t.Fatalf("the index uses %d bytes, expected at most %d", size, 2*maxDiscardedSize)
-		}
-		resetCount += int(toBit(size < initialSize))
+	const sectionCount, changeCount = 2000, 300
+	traffic := newTourTraffic(t, 1, sectionCount, 25)
+	newSearch := func() reservation.Event {
+		return reservation.NewHoldInShow(0, 2, traffic.drawID(), traffic.drawID(), 20).WithClass(getTourClass(1))
+	}
+	var chain []reservation.Event
+	for rank := range uint32(changeCount) {
+		ranking := reservation.SectionRanking{Rank: math.MaxUint32 - rank}
+		chain = append(chain, newSearch(), reservation.NewSetSectionRanking(0, sectionCount-1, ranking))
+	}
+	for index := range chain {
+		chain[index].Flags |= reservation.FlagLinked
+	}
+	first := traffic.applyEvent(newSearch())
+	arena := traffic.seatIndex.arena
+	traffic.addRequest(append(chain, reservation.NewHoldInShow(1, 2, alice, alice, 20))...)
+	if _, results := traffic.executePrepare(); results[len(chain)].Status != reservation.StatusShowNotFound {
+		t.Fatalf("the last event has status %v, expected StatusShowNotFound", results[len(chain)].Status)
+	}
+	if size := traffic.seatIndex.getUsedSize(); traffic.seatIndex.arena == arena || size > 2*maxDiscardedSize {
+		t.Errorf("the index uses %d bytes, expected a new arena with at most %d", size, 2*maxDiscardedSize)
+	}
+	if next := traffic.applyEvent(newSearch()); next.GetSection() != first.GetSection() || next.Seat != first.Seat+2 {
+		t.Errorf("the search after the chain gave %+v, expected the seats after %+v", next, first)
 	}
 }
 

@@ -187,10 +187,10 @@ func (m *Machine) BeginPrepare(prepare packlog.PrepareInfo) {
 func (m *Machine) AdvanceTime(timestamp int64, rulesVersion wire.RulesVersion) {
 	m.rulesVersion = rulesVersion
 	timestamp = min(max(timestamp, 0), maxSecond*int64(time.Second))
-	// If the time decreases, a read after ReloadState has used that of the discarded state.
-	if timestamp/int64(time.Second) < int64(m.now) || m.seatIndex.isMostlyDiscarded() {
-		m.resetSeatIndex()
+	if timestamp/int64(time.Second) < int64(m.now) {
+		m.resetSeatIndex() // A read after ReloadState has used the time of the discarded state.
 	}
+	m.freeDiscardedIndexes()
 	m.now = uint32(timestamp / int64(time.Second))
 	m.nowCeiling = uint32((timestamp + int64(time.Second) - 1) / int64(time.Second))
 	if m.header.get(0).HashSeed == 0 {
@@ -425,6 +425,7 @@ func (m *Machine) executeEvent(event *reservation.Event, result *reservation.Res
 		result.Status = reservation.StatusPermissionDenied
 	default:
 		m.writes.AddAllKeys()
+		m.freeDiscardedIndexes()
 		result.Status = m.executeFencedAdministration(event)
 		if result.Status == reservation.StatusOK {
 			m.recordAdministration(event, m.actorIndex)

@@ -57,14 +57,22 @@ func (index *seatIndex) getUsedSize() int {
 // maxDiscardedSize is the size in bytes up to which a small seatIndex keeps discarded memory.
 const maxDiscardedSize = 16 << 20
 
-// isMostlyDiscarded reports whether a new seatIndex would cost less than building the discarded parts has.
-func (index *seatIndex) isMostlyDiscarded() bool {
-	return index.discardedSize > max(maxDiscardedSize, index.getUsedSize()/2)
+// freeDiscardedIndexes starts a new seatIndex once that costs less than building the discarded parts has. It runs
+// between events.
+func (m *Machine) freeDiscardedIndexes() {
+	if index := &m.seatIndex; index.discardedSize > max(maxDiscardedSize, index.getUsedSize()/2) {
+		m.resetSeatIndex()
+	}
 }
 
-// resetSeatIndex runs between requests. It also drops the hints of the prefetcher, which point into the arena.
+// resetSeatIndex also drops the hints of the prefetcher, which point into the arena.
 func (m *Machine) resetSeatIndex() {
-	m.prefetcher.predictionHints, m.seatIndex = predictionHints{}, seatIndex{}
+	index := &m.seatIndex
+	if index.arena != nil {
+		index.arena.Free()
+	}
+	*index = seatIndex{changedGroups: index.changedGroups, changedSections: index.changedSections}
+	m.prefetcher.predictionHints = predictionHints{}
 }
 
 // getOptional returns elements[index], or nil beyond the end.
