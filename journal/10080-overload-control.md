@@ -70,3 +70,34 @@ recover from that with a timeout of 1 s. Each figure is one run, and gives the w
 | 0.6 | New | | 2 | |
 
 The gateway's core takes 0.70 to 0.91 µs per request without an overload (0.73 to 0.85 in 0.6), and the client's core 152 to 205 ns (146 to 182), in five alternating runs.
+
+## On 32 cores
+
+With phases of 3 s, two runs each, against the same build without reading ahead and without the yielding limit. In parentheses are the seconds that the host took.
+
+| | Without | With |
+| --- | --- | --- |
+| `overload`, acknowledged/s | 506,000 (35); 645,000 (0) | 628,000 (0); 570,000 (9) |
+| `tour_flood`, the fans' p99 in ms | 21.9; 19.4 | 16.4; 17.6 |
+| Gateway CPU per request before the flood, µs | 23.6; 24.0 | 23.4; 23.1 |
+
+**`surge` is missed in both profiles.** Each has one run, without a violation.
+
+| | `single_machine` (0.7) | `replica_bound` (59) | Required |
+| --- | --- | --- | --- |
+| Worst second of the surge, acknowledged/s | 65,000 | 68,000 | 55,000 |
+| Late executions | 0.017 | 0.035 | 0.01 |
+| Confirm p50 / p99 of the services, ms | 204 / 881 | 144 / failed | p99 250 |
+| Acknowledged after the surge; after the stall | 0.943; 0.971 | 0.975; 0.996 | 1 |
+| p99 of the services after the surge; after the stall, ms | 983; 822 | failed; 716 | 25 |
+
+What stands in the way:
+
+- On two CPUs the gateway acknowledges about 89,000 requests/s, at 22 µs each. The checkouts of the surge come on top of the later 55,000/s, so it stays saturated after the surge, with 69,000 to 81,000/s and a median of 50 to 70 ms.
+  In that run only HTTP calls fail at the p99 afterwards: 3,000 of their 44,000/s were served in the surge. Their callers queue behind one connection, where no refusal reaches them.
+- A loop that is short of CPU reads its sockets in turn, so a confirm cannot pass there. A saturated datagram path also holds partial packets for up to 200 ms; its share was not measured.
+- The surge of `replica_bound` falls from 230,000 to 70,000/s as the checkouts begin. The host took 28 s in that phase, so the cause is not established.
+
+The load of the table above also ran there, four clusters at once, with 80,000 requests/s for 5 s and then 15,000/s. No new call failed from 1 s after the overload, or from 2 s with the client of 0.6, whose generator lagged by seconds.
+**One stall run did not recover fully:** that cluster was already saturated before the pause, with 8,000 to 10,000 of 18,000 calls/s succeeding, and up to a sixth still failed 4 s after it. The one beside it served all 18,000/s of clients of 0.6.
+An earlier run had the same asymmetry. Small windows send one request per packet, which may lower the capacity of a gateway or a client that is short of CPU; that is the next thing to measure.

@@ -18,6 +18,7 @@ const (
 	shedWriterCount = 8
 	// minShedCount requests must get client.ErrOverloaded before and after each fault.
 	minShedCount = 100
+	commitPause  = 100 * time.Millisecond
 )
 
 // shedDuringFaults records requests that wait behind a flood for longer than their timeouts allow.
@@ -28,6 +29,9 @@ func (f *injector) shedDuringFaults() {
 	waitForShedding := func() {
 		expectedCount := shedCount.Load() + minShedCount
 		f.setError(waitUntil(f.ctx, "an overload refuses requests", func() bool {
+			// A fast machine serves the flood within the timeouts, unless its commits are interrupted.
+			f.pauseDuring(func() { sleepFor(f.ctx, commitPause) }, f.getBlockingBackups()...)
+			sleepFor(f.ctx, commitPause/2)
 			return shedCount.Load() >= expectedCount
 		}))
 	}
