@@ -3,6 +3,7 @@ package com.palomarseats.packlog;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
@@ -51,8 +52,11 @@ public final class FeedOptions {
   }
 
   String formatPath(String from) {
-    var path = new StringBuilder("/v1/changes?from=" + Request.encodeComponent(from));
-    parameters.forEach((name, value) -> path.append("&" + name + "=" + Request.encodeComponent(value)));
+    var path = new StringJoiner("&", "/v1/changes?", "");
+    if (!from.equals("first")) { // It is the default, and a node of 0.6 refuses that name.
+      path.add("from=" + Request.encodeComponent(from));
+    }
+    parameters.forEach((name, value) -> path.add(name + "=" + Request.encodeComponent(value)));
     return path.toString();
   }
 
