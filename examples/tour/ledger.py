@@ -20,7 +20,7 @@ def copy_changes(node, database_path):
     with closing(sqlite3.connect(database_path)) as database:
         database.executescript(SCHEMA)
         position = database.execute("SELECT last_offset FROM feed_position").fetchone()
-        start = f"after={position[0]}" if position else "from=oldest"
+        start = f"after={position[0]}" if position else "from=first"
         with node.open_response(f"/v1/changes?labels=true&{start}") as lines:
             for line_count, change in enumerate(map(json.loads, lines), start=1):
                 if "error" in change:
