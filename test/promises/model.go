@@ -77,7 +77,7 @@ type reservationHistory struct {
 	isEnded        bool   // By a refund or a transfer.
 	isReceived     bool   // Its tickets come from a transfer.
 	hasTransferred bool
-	isPaid         bool // A confirmation with an operation ID has sold its tickets, or repeated their sale.
+	isPaid         bool // A confirmation in a chain with an operation ID has sold its tickets, or repeated their sale.
 	// Whether it has had a refund outside an exchange, and one in an exchange.
 	wasRefunded, wasExchanged bool
 	// Whether a hold was released or replaced, and whether a whole release with an operation ID has ended it.
@@ -282,8 +282,8 @@ func (m *model) executeOwnerEvent(event reservation.Event, current ticket) expec
 }
 
 func (m *model) executeConfirmation(event reservation.Event, current ticket) expectation {
-	if history := m.getHistory(current.owner); hasOperationID(event) {
-		if history.isPaid || history.isReceived {
+	if history := m.getHistory(current.owner); slices.ContainsFunc(m.chain, hasOperationID) {
+		if hasOperationID(event) && (history.isPaid || history.isReceived) {
 			return expectRejection(reservation.StatusAlreadyConfirmed)
 		}
 		history.isPaid = true

@@ -20,7 +20,8 @@ func (g *generator) drawSale() []reservation.Event {
 		if g.IntN(2) == 0 {
 			events[index] = convertToWholeReservation(events[index])
 		}
-		hasNewRules := isConfirmation(events[index]) || events[index].Operation == reservation.OperationTransfer
+		hasNewRules := slices.ContainsFunc(events, isConfirmation) ||
+			events[index].Operation == reservation.OperationTransfer
 		if events[index].Operation.TakesOperationID() && (!hasNewRules || !g.usesOldRules) {
 			events[index].OperationID[0] = byte(g.IntN(3))
 		}

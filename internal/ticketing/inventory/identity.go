@@ -44,9 +44,7 @@ func (m *Machine) executeIdentifiedSale(event *reservation.Event, result *reserv
 		*result = reservation.Result{}
 		return m.rejectAsFull(reservation.TableTombstones)
 	}
-	if event.Operation == reservation.OperationConfirm || event.Operation == reservation.OperationTransfer {
-		m.recordPayment(event, m.selected[:event.Quantity])
-	}
+	m.recordSeatPayment(event)
 	m.addOperationTombstones(event, channel, showIndex)
 	return status
 }
@@ -166,6 +164,7 @@ func (m *Machine) recognizeEndedSale(
 	case uint64(event.Seat)+uint64(event.Quantity) > reservation.MaxSectionCapacity: // No key has these seats.
 	case event.Operation == reservation.OperationHold && m.findLostSeats(event, s.Show, event.Seat, lossAny) != 0:
 		return reservation.StatusReservationEnded
+	case status == reservation.StatusAlreadyConfirmed && m.namesPayment(event): // Its unused ID rules a redelivery out.
 	case event.Operation == reservation.OperationConfirm && event.OperationID.IsZero() && m.mayHaveConfirmed(event, s):
 		return reservation.StatusOperationIDRequired
 	}

@@ -33,6 +33,20 @@ func TestKnownBugRejectedCallAppliesAtItsRedelivery(t *testing.T) {
 		h.expectOK(newHold(seats, alice))
 		knownbug.ExpectFailure(t, h.findAppliedEvent(confirmation, "a voided payment buys the seats"))
 	})
+	t.Run("a confirmation that names its seats in another way", func(t *testing.T) {
+		h, whole := newVenue(t, 10), reservation.NewConfirmReservation(alice).WithOperationID(carol)
+		h.expectStatus(reservation.StatusReservationNotFound, whole)
+		h.expectOK(newHold(seats, alice))
+		knownbug.ExpectFailure(t, h.findAppliedEvent(whole.WithShow(0), "a voided payment buys the seats"))
+	})
+	t.Run("a transfer", func(t *testing.T) {
+		h, transfer := newVenue(t, 10), reservation.NewTransfer(seats, alice, bob, bob)
+		h.expectOK(newHold(seats, alice), confirmation, transfer.WithOperationID(firstPayment))
+		h.expectStatus(reservation.StatusReservationConflict, transfer.WithOperationID(secondPayment))
+		h.expectOK(reservation.NewTransfer(seats, bob, alice, alice))
+		knownbug.ExpectFailure(t,
+			h.findAppliedEvent(transfer.WithOperationID(secondPayment), "a voided payment transfers the seats"))
+	})
 	t.Run("a confirmation after an hour", func(t *testing.T) {
 		h := newVenue(t, 10)
 		h.expectStatus(reservation.StatusReservationNotFound, confirmation)

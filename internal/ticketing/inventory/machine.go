@@ -99,6 +99,8 @@ type Machine struct {
 	changes     []reservation.Event // See eventview.SetChangeFields. Expiry times are in logged time.
 	isRecording bool
 
+	chainResults []reservation.Result // Of the events of chain before chainIndex.
+
 	// Either of these sets isRecording.
 	isRecordingRequested bool
 	listCopies           []*ListCopy // The unfinished ones.
@@ -364,7 +366,7 @@ func (m *Machine) applyChain(events []reservation.Event, results []reservation.R
 	m.undo.isActive = true
 	m.chain = events
 	for index := range events {
-		m.chainIndex = index
+		m.chainIndex, m.chainResults = index, results[:index]
 		m.executeEvent(&events[index], &results[index])
 		status := results[index].Status
 		if status.IsSuccess() && index == len(events)-1 && rejectedIndex >= 0 {
@@ -385,7 +387,7 @@ func (m *Machine) applyChain(events []reservation.Event, results []reservation.R
 		}
 	}
 	m.resetUndoLog()
-	m.chain, m.chainChannels = nil, nil
+	m.chain, m.chainChannels, m.chainResults = nil, nil, nil
 	m.work.chargeDeferredWork()
 	m.removeEmptiedReservations()
 }
@@ -420,7 +422,9 @@ func (m *Machine) executeEvent(event *reservation.Event, result *reservation.Res
 	case operation.IsReadOnly():
 		result.Status = m.executeLookup(event, result)
 	case !operation.IsPrivileged():
-		result.Status = m.executeSale(event, result)
+		if result.Status = m.executeSale(event, result); m.chain != nil && result.Status.IsSuccess() {
+			m.recordSeatPayment(event)
+		}
 	case !m.isPrivileged:
 		result.Status = reservation.StatusPermissionDenied
 	default:

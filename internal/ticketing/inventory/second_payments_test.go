@@ -149,3 +149,64 @@ func TestPaymentsOfRulesVersion5KeepTheirResults(t *testing.T) {
 	h.expectStatus(reservation.StatusAlreadyApplied, whole.WithOperationID(firstPayment))
 	h.expectStatus(reservation.StatusAlreadyApplied, whole.WithOperationID(secondPayment))
 }
+
+func TestOperationIDOfAChainCoversItsOtherConfirmations(t *testing.T) {
+	for _, section := range []uint32{seatedSection, poolSection} {
+		first, second := selectSeats(section, 0, 1), selectSeats(section, 1, 1)
+		hold, confirmation := newHold(second, alice), reservation.NewConfirm(second, alice)
+		whole := reservation.NewConfirmReservation(alice)
+		identifiedConfirmation := reservation.NewConfirm(first, alice).WithOperationID(firstPayment)
+		sale := reservation.NewConfirm(first, alice).WithOperationID(thirdPayment)
+		refund := reservation.NewRefund(first, alice).WithOperationID(firstPayment)
+		release := reservation.NewRelease(first, alice).WithOperationID(firstPayment)
+		for name, chains := range map[string][][]reservation.Event{
+			"exchange":       {{sale}, {refund, hold, confirmation}},
+			"whole_exchange": {{sale}, {refund, hold, whole}},
+			"release":        {{release, hold, confirmation}},
+			"id_first":       {{hold, identifiedConfirmation, confirmation}},
+			"id_last":        {{hold, confirmation, identifiedConfirmation}},
+			"id_on_whole":    {{hold, confirmation, whole.WithOperationID(firstPayment)}},
+		} {
+			t.Run(fmt.Sprint(section, ",", name), func(t *testing.T) {
+				h := newVenue(t, 4)
+				h.expectOK(newHold(first, alice))
+				for _, chain := range chains {
+					h.expectPaymentStatus(reservation.StatusOK, chain...)
+				}
+				h.expectPaymentStatus(reservation.StatusAlreadyConfirmed, whole.WithOperationID(secondPayment))
+				added := selectSeats(section, 2, 1)
+				h.expectPaymentStatus(reservation.StatusAlreadyConfirmed, newHold(added, alice),
+					reservation.NewConfirm(added, alice).WithOperationID(secondPayment), confirmation)
+			})
+		}
+	}
+}
+
+func TestOperationIDOfAChainCoversItsOtherTransfers(t *testing.T) {
+	h, seats := newVenue(t, 4), selectSeats(seatedSection, 0, 3)
+	buildTransfer := func(seat uint32) reservation.Event {
+		return reservation.NewTransfer(selectSeats(seatedSection, seat, 1), alice, bob, bob)
+	}
+	h.expectOK(newHold(seats, alice), reservation.NewConfirm(seats, alice))
+	h.expectPaymentStatus(reservation.StatusOK, buildTransfer(0).WithOperationID(firstPayment), buildTransfer(1))
+	h.expectPaymentStatus(reservation.StatusReservationConflict, buildTransfer(1).WithOperationID(secondPayment))
+	h.expectPaymentStatus(reservation.StatusReservationConflict,
+		buildTransfer(2).WithOperationID(secondPayment), buildTransfer(1))
+}
+
+func TestPurchaseIsRejectedIfOneOfItsHoldsNamesAPaidSeat(t *testing.T) {
+	whole := reservation.NewConfirmReservation(alice)
+	for name, hold := range map[string]reservation.Event{
+		"seat": newHold(selectSeats(seatedSection, 0, 2), alice),
+		"pool": newHold(selectSeats(poolSection, 0, 2), alice),
+		"line": reservation.NewHoldBestAvailable(0, seatedSection, 2, alice, alice, 60),
+		"show": reservation.NewHoldInShow(0, 2, alice, alice, 60),
+	} {
+		t.Run(name, func(t *testing.T) {
+			h, added := newVenue(t, 4), newHold(selectSeats(seatedSection, 3, 1), alice)
+			h.expectPaymentStatus(reservation.StatusOK, hold, whole.WithOperationID(firstPayment))
+			h.expectPaymentStatus(reservation.StatusAlreadyConfirmed, hold, added, whole.WithOperationID(secondPayment))
+			h.expectPaymentStatus(reservation.StatusOK, added, whole.WithOperationID(thirdPayment))
+		})
+	}
+}

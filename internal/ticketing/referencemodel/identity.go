@@ -203,7 +203,7 @@ func (m *Model) recognizeEndedSale(event reservation.Event, status reservation.S
 	}
 	switch operation := event.Operation; {
 	case status == reservation.StatusCustomerMismatch, status == reservation.StatusReservationConflict,
-		m.followsRefund(event):
+		m.followsRefund(event), status == reservation.StatusAlreadyConfirmed && m.namesPayment(event):
 	case operation == reservation.OperationHoldBestAvailable &&
 		m.hasLost(event, func(t ticket) bool { return t.line == int(event.Seat) }):
 		return reservation.StatusReservationEnded

@@ -104,7 +104,8 @@ type Model struct {
 	eventCount       uint32
 	chain            []reservation.Event
 	chainIndex       int
-	eventChannel     uint8 // Of the current event's reservation, before the event.
+	chainResults     []reservation.Result // Of the events before chainIndex.
+	eventChannel     uint8                // Of the current event's reservation, before the event.
 	channel          uint8
 
 	// chainTickets has each ticket that has existed before an event of the current chain.
@@ -231,6 +232,7 @@ func (m *Model) executeChain(chain []reservation.Event) []reservation.Result {
 				m.chainTickets = append(m.chainTickets, *t)
 			}
 		}
+		m.chainResults = results
 		result := executeEvent(event)
 		if result.Status.IsSuccess() && index == len(chain)-1 && voidedIndex >= 0 {
 			index, event, result = voidedIndex, chain[voidedIndex], newResult(reservation.StatusReservationEnded)

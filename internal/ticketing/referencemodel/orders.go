@@ -68,7 +68,7 @@ func (m *Model) executeOrder(event reservation.Event) reservation.Result {
 		result.State, result.Quantity = orderStates[event.Operation], uint16(len(addressed))
 	}
 	if result.State == reservation.SeatSold {
-		m.recordPayment(event, addressed)
+		m.recordPayment(addressed)
 	}
 	if result.State == reservation.SeatHeld {
 		compareExpiries := func(a, b *ticket) int { return cmp.Compare(a.getShownExpiry(), b.getShownExpiry()) }

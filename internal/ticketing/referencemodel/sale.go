@@ -166,7 +166,7 @@ func (m *Model) updateTickets(event reservation.Event) reservation.Result {
 				t.replaceUserData(event)
 			}
 		}
-		m.recordPayment(event, owned)
+		m.recordPayment(owned)
 		return describeTickets(getChangeStatus(hasHeld), owned[0], event.Quantity)
 	case operation == reservation.OperationRefund && hasHeld:
 		return newResult(reservation.StatusNotConfirmed)

@@ -9,18 +9,31 @@ import (
 )
 
 // namesPayment reports whether the rules remember that a confirmation or a transfer has the caller's operation ID.
+// One without an ID belongs to that of any event of its chain with the same operation.
 func (m *Model) namesPayment(event reservation.Event) bool {
+	if hasOperationID(event) {
+		return m.hasChosenID(event)
+	}
+	return slices.ContainsFunc(m.chain, func(other reservation.Event) bool {
+		return m.hasChosenID(other) && other.Operation.GetSeatOperation() == event.Operation.GetSeatOperation()
+	})
+}
+
+func (m *Model) hasChosenID(event reservation.Event) bool {
 	isTransfer := event.Operation.GetSeatOperation() == reservation.OperationTransfer
 	return m.rulesVersion >= wire.RulesVersion6 && hasOperationID(event) &&
 		(!isTransfer || !eventview.HasDerivedTransferID(&event))
 }
 
-// isAddressedEarlier reports whether an earlier event of the chain has the identity of event, and addresses seat.
+// isAddressedEarlier reports whether an earlier event of the chain belongs to the payment of event, and has seat.
 func (m *Model) isAddressedEarlier(event reservation.Event, seat seatKey) bool {
 	return slices.ContainsFunc(m.chain[:m.chainIndex], func(earlier reservation.Event) bool {
 		isAddressed := earlier.Flags&reservation.FlagOneShow == 0 || earlier.Show == seat.show
 		if !earlier.Operation.IsWholeReservation() {
 			isAddressed = slices.Contains(listSeats(earlier), seat)
+		}
+		if !hasOperationID(earlier) || !hasOperationID(event) {
+			earlier.OperationID = event.OperationID
 		}
 		return isAddressed && hasSameIdentity(earlier, event)
 	})
@@ -37,9 +50,27 @@ func (m *Model) isSecondPayment(event reservation.Event, tickets []*ticket) bool
 		return false
 	}
 	if containsState(tickets, reservation.SeatHeld) {
-		return event.Operation == reservation.OperationConfirm && slices.ContainsFunc(tickets, isPaid)
+		return slices.ContainsFunc(tickets, func(t *ticket) bool {
+			return isPaid(t) && (event.Operation == reservation.OperationConfirm || m.isNamedByChainedHold(t))
+		})
 	}
 	return !slices.ContainsFunc(tickets, func(t *ticket) bool { return !isPaid(t) })
+}
+
+// isNamedByChainedHold reports whether t is in the result of an earlier hold of the chain for its reservation.
+func (m *Model) isNamedByChainedHold(t *ticket) bool {
+	for index, result := range m.chainResults {
+		hold := m.chain[index]
+		if hold.Operation == reservation.OperationHoldInShow {
+			hold.Section = result.GetSection()
+		}
+		hold.Seat, hold.Quantity = result.Seat, result.Quantity
+		if hold.Operation.IsHold() && hold.ReservationID == t.reservationID &&
+			slices.Contains(listSeats(hold), t.seatKey) {
+			return true
+		}
+	}
+	return false
 }
 
 // isSecondTransfer takes the tickets that the target of a transfer has received from its source.
@@ -49,9 +80,9 @@ func (m *Model) isSecondTransfer(event reservation.Event, received []*ticket) bo
 		!slices.ContainsFunc(listSeats(event), func(seat seatKey) bool { return m.isAddressedEarlier(event, seat) })
 }
 
-// recordPayment follows a successful confirmation of the tickets.
-func (m *Model) recordPayment(event reservation.Event, tickets []*ticket) {
+// recordPayment follows a successful confirmation of the tickets. Any operation ID of the chain names its payment.
+func (m *Model) recordPayment(tickets []*ticket) {
 	for _, t := range tickets {
-		t.hasOperationID = t.hasOperationID || m.namesPayment(event) && !t.isReceived()
+		t.hasOperationID = t.hasOperationID || slices.ContainsFunc(m.chain, m.hasChosenID) && !t.isReceived()
 	}
 }
