@@ -32,6 +32,8 @@ Figures are the µs of the whole gateway process per call, in three alternating 
 
 - **The number of loops matters as much as the loops.** Four loops wake four times as often, send four times the packs, and find their caches cold. So the count follows the load, and a connection moves
   when its next request begins. A fixed count would either waste that or limit the peak.
+- **The count that follows the load** was measured on a loaded machine, with two CPUs, where 0.6 is cheaper too. A write took 40.5, 52.4 and 50.8 µs against 61.5, 64.0 and 68.8,
+  and a read 23.0, 23.0 and 22.4 against 33.5, 33.5 and 35.1.
 - **Coalescing for 1 ms instead of 200 µs** gained about 5 µs per write and 2 per read, in one run on a loaded machine with two CPUs (61.0 to 56.1, and 35.7 to 33.8; 0.6 took 68.9 and 42.3). It adds up to 1 ms in each
   direction. The interval grows with the connections, since a caller with few of them would otherwise lose throughput.
 - **A saturated CPU gains nothing.** With one CPU, 0.6 served 24,600 to 27,400 writes/s, and the loops 25,100 to 29,200. A saturated process does not sleep, so only its user code is left: 21 to 25 µs.

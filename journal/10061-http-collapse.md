@@ -30,6 +30,10 @@ A collapse needs half of the new connections to be abandoned by authenticated ca
 The first runs on a quiet 32-core machine, with seven or eight CPUs for the caller and a capacity of about 27,000 writes/s, had two retries. At 10,000/s, a timeout of 3 s recovered in three of three runs, one of 1 s in one,
 and one of 250 ms in none. At 17,000/s nothing recovered. They also showed the pacer at its minimum beside handshakes ([entry 10060](10060-http-on-loops.md#wrong-guesses)).
 
+With that fixed, on the loaded machine at 4,000/s, a timeout of 1 s without retries gave 0.6 at most 94 successes in any later second, in two runs. The new server had its full rate in the first second after the pause, in two runs.
+It also recovered within 2 s, in one run each, with 250 ms and no or two retries, with 1 s and two retries over 500 or 2,000 connections, and with 3 s and two retries. At 5,000/s with two retries, a pool of 9,000 connections
+had not recovered after 3 s; its caller's two CPUs were saturated.
+
 ## What stands in the way
 
 With two immediate retries, a pool at 60% of the capacity offers 180%. Its queue shrinks only if the node answers faster than that, and a refusal costs more than half of a write, since the kernel's part is the same.
