@@ -218,7 +218,7 @@ func (checker *Checker) replayEvents(acknowledged *acknowledgedRequest, customer
 			checker.seats.checkAvailability(request, event)
 		case reportsEarlierAttempt(request.GetSeatOperation(), event):
 			checker.seats.checkEarlierAttempt(acknowledged, event)
-			checker.feed.permitsAnySeatOrder = true
+			checker.feed.addEarlierAttempt(request, event)
 		case history.IsSearch(request.Operation):
 			checker.seats.applySearch(acknowledged, event)
 		case checker.shape.HasExpiry && reportsExpiry(request.GetSeatOperation(), event):

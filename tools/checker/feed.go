@@ -57,14 +57,14 @@ type feedChecker struct {
 	result     *Result
 	reportLags func([]history.FeedLag)
 	lags       []history.FeedLag
-	// permitsAnySeatOrder is set once a retry has found an earlier attempt applied. The changes of a whole reservation
-	// follow the order in which its attempts have held the seats, which the history lacks.
-	permitsAnySeatOrder bool
+	// repeatedOwners has the reservations whose retried hold has found an earlier attempt applied. The changes of a
+	// whole reservation follow the order in which its attempts have held the seats, which the history lacks.
+	repeatedOwners map[uint32]bool
 }
 
 // ExpectConsumers turns CheckFeed on, before the first chunk. reportLags must not keep its argument.
 func (checker *Checker) ExpectConsumers(consumerCount int, reportLags func([]history.FeedLag)) {
-	checker.feed = feedChecker{result: &checker.result, reportLags: reportLags}
+	checker.feed = feedChecker{result: &checker.result, reportLags: reportLags, repeatedOwners: map[uint32]bool{}}
 	for index := range consumerCount {
 		checker.feed.consumers = append(checker.feed.consumers, consumerState{
 			optional: map[change]bool{}, unknownSearches: map[uint32]bool{},
@@ -155,6 +155,13 @@ func (feed *feedChecker) addUnknownWrite(request *history.Request, events []hist
 	}
 }
 
+// addEarlierAttempt takes an event for which reportsEarlierAttempt is true.
+func (feed *feedChecker) addEarlierAttempt(request *history.Request, event *history.Event) {
+	if len(feed.consumers) > 0 && request.Operation.IsHold() {
+		feed.repeatedOwners[event.Owner] = true
+	}
+}
+
 func (consumer *consumerState) takeOptional(received change) (isOptional bool) {
 	if received.operation == history.OperationAppend {
 		return consumer.takeUnknownAppend(received.owner)
@@ -184,7 +191,7 @@ func (feed *feedChecker) compareChanges() {
 		consumer := &feed.consumers[index]
 		for !consumer.hasFailed && consumer.expected.GetLength() > 0 && consumer.received.GetLength() > 0 {
 			received := consumer.received.Pop()
-			if feed.permitsAnySeatOrder {
+			if feed.repeatedOwners[received.owner] {
 				moveToFront(consumer.expected.GetItems(), received.change)
 			}
 			expected := consumer.expected.GetItems()[0]

@@ -79,3 +79,25 @@ func TestOnlyTheSeatsOfAWholeReservationMayChangeTheirOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyARepeatedHoldPermitsAnotherOrderOfItsReservation(t *testing.T) {
+	const owner, confirm = 7, reservation.OperationConfirmReservation
+	for _, test := range []struct {
+		repeatedOperation      reservation.Operation
+		repeatedOwner          uint32
+		expectedViolationCount int
+	}{{reservation.OperationHold, owner, 0}, {reservation.OperationHold, owner + 1, 1}, {confirm, owner, 1}} {
+		checker := New(history.Shape{SeatCount: 5, ClientCount: 1, StreamCount: 1})
+		checker.ExpectConsumers(1, func([]history.FeedLag) {})
+		checker.feed.addEarlierAttempt(&history.Request{Operation: test.repeatedOperation},
+			&history.Event{Owner: test.repeatedOwner})
+		first := history.Event{Seat: 1, Owner: owner, Status: reservation.StatusOK}
+		second := history.Event{Seat: 2, Owner: owner, Status: reservation.StatusOK}
+		checker.feed.addAppliedWrite(&history.Request{Operation: confirm}, []history.Event{first, second})
+		checker.AddConsumerChunk(&history.Chunk{Events: []history.Event{second, first},
+			Requests: []history.Request{{Operation: reservation.OperationConfirm, EventCount: 2}}})
+		if result := checker.GetResult(); result.GetViolationCount() != test.expectedViolationCount {
+			t.Errorf("%+v has the violations %+v", test, result.Examples)
+		}
+	}
+}

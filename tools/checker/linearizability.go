@@ -32,10 +32,11 @@ type seatOperation struct {
 	event            history.Event
 	operation        reservation.Operation
 	isAcknowledged   bool
-	// isWholeReservation marks a release that has the same result for a held and an expired seat, or a confirmation
-	// that the expiry of another seat can reject.
-	isWholeReservation bool
-	timeoutSeconds     uint16
+	// isWholeRelease marks a release that has the same result for a held and an expired seat.
+	isWholeRelease bool
+	// confirmsSeveralHolds marks a confirmation that the earlier expiry of another seat can reject.
+	confirmsSeveralHolds bool
+	timeoutSeconds       uint16
 }
 
 // seatState is the state of the specification.
@@ -76,12 +77,12 @@ func (operation *seatOperation) applyWithExpiry(state seatState) (bool, seatStat
 	mayExpire := state.earliestExpiry != 0 && operation.latest >= state.earliestExpiry
 	isHeld := state.value == newOwnedSeatValue(reservation.SeatHeld, event.Owner)
 	if operation.isAcknowledged && reportsExpiry(operation.operation, event) {
-		if isHeld && !operation.isWholeReservation {
+		if isHeld && !operation.confirmsSeveralHolds {
 			return mayExpire, seatState{}
 		}
 		return true, state
 	}
-	if operation.isWholeReservation && operation.operation == reservation.OperationRelease && !isHeld {
+	if operation.isWholeRelease && !isHeld {
 		return true, state
 	}
 	isUnknownHold := !operation.isAcknowledged && operation.operation == reservation.OperationHold
@@ -201,12 +202,13 @@ func checkSeat(specification porcupine.Model, operations []seatOperation, timeou
 // groupOperationsBySeat is a counting sort. Seat s has the operations from offsets[s] to offsets[s+1].
 func groupOperationsBySeat(seatCount int, chunks []*history.Chunk) (operations []seatOperation, offsets []int) {
 	offsets = make([]int, seatCount+2)
-	visitOperations(chunks, func(operation seatOperation) { offsets[operation.event.Seat+2]++ })
+	owners := findOwnersOfSeveralHolds(chunks)
+	visitOperations(chunks, owners, func(operation seatOperation) { offsets[operation.event.Seat+2]++ })
 	for seat := 2; seat < len(offsets); seat++ {
 		offsets[seat] += offsets[seat-1]
 	}
 	operations = make([]seatOperation, offsets[seatCount+1])
-	visitOperations(chunks, func(operation seatOperation) {
+	visitOperations(chunks, owners, func(operation seatOperation) {
 		next := &offsets[operation.event.Seat+1]
 		operations[*next] = operation
 		*next++
@@ -214,14 +216,32 @@ func groupOperationsBySeat(seatCount int, chunks []*history.Chunk) (operations [
 	return operations, offsets
 }
 
-func visitOperations(chunks []*history.Chunk, visit func(seatOperation)) {
+// findOwnersOfSeveralHolds returns the reservations whose seats may have different expiry times.
+func findOwnersOfSeveralHolds(chunks []*history.Chunk) map[uint32]bool {
+	owners := map[uint32]bool{}
+	for _, chunk := range chunks {
+		for request, events := range chunk.IterateRequests() {
+			for _, event := range events {
+				if event.Flags&history.EventAddsToOrder != 0 ||
+					request.Operation.IsHold() && reportsEarlierAttempt(reservation.OperationHold, &event) {
+					owners[event.Owner] = true
+				}
+			}
+		}
+	}
+	return owners
+}
+
+func visitOperations(chunks []*history.Chunk, ownersOfSeveralHolds map[uint32]bool, visit func(seatOperation)) {
 	for _, chunk := range chunks {
 		for request, events := range chunk.IterateRequests() {
 			operation := seatOperation{
 				earliest: request.Sent - chunk.ClockError, latest: request.Completed + chunk.ClockError,
 				operation: request.GetSeatOperation(), isAcknowledged: request.Outcome == history.OutcomeAcknowledged,
-				timeoutSeconds:     request.TimeoutSeconds,
-				isWholeReservation: request.Operation.IsWholeReservation(),
+				timeoutSeconds: request.TimeoutSeconds,
+				isWholeRelease: request.Operation == reservation.OperationReleaseReservation,
+				confirmsSeveralHolds: request.Operation == reservation.OperationConfirmReservation &&
+					ownersOfSeveralHolds[events[0].Owner],
 			}
 			if !operation.isAcknowledged {
 				if request.Outcome == history.OutcomeNotApplied || request.Operation.IsReadOnly() {

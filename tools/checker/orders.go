@@ -33,6 +33,9 @@ func (checker *Checker) replayWholeRelease(acknowledged *acknowledgedRequest) {
 func (checker *Checker) replayLateConfirmation(acknowledged *acknowledgedRequest) {
 	model, first := checker.seats, &acknowledged.events[0]
 	for index := range acknowledged.events {
+		checker.checkResult(acknowledged.request, index, &acknowledged.events[index])
+	}
+	for index := range acknowledged.events {
 		event := &acknowledged.events[index]
 		if model.values[event.Seat] != newOwnedSeatValue(reservation.SeatHeld, event.Owner) ||
 			model.expiries[event.Seat] == unknownExpiry {

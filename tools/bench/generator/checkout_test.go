@@ -300,6 +300,20 @@ func TestChecksFindWrongAnswersOfATour(t *testing.T) {
 	}
 }
 
+func TestBothCheckersFindTheEarlyExpiryOfAWholeReservation(t *testing.T) {
+	for _, operation := range []reservation.Operation{
+		reservation.OperationConfirmReservation, reservation.OperationReleaseReservation,
+	} {
+		tour := modelTour{alterEvent: newEventFault(operation, func(e *reservation.Event) { e.ReservationID[15]++ })}
+		tour.requireViolation(t, operation.String()+" misses its reservation", "cannot have expired")
+		_, chunks := tour.runAndCheck(t, 1)
+		verdict, err := checker.CheckLinearizability(t.Context(), tourShape, chunks, time.Minute)
+		if err != nil || len(verdict.IllegalSeats) == 0 {
+			t.Errorf("%v has the verdict %+v and the error %v, expected illegal seats", operation, verdict, err)
+		}
+	}
+}
+
 func TestOrdersInTwoShowsOfALimitGroupHaveNoViolation(t *testing.T) {
 	for seed := range uint64(12) {
 		tour := modelTour{mix: []workload.OperationMix{sectionMix, showMix}[seed%2], secondShowFraction: 0.5,
