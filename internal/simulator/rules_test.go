@@ -114,17 +114,20 @@ func TestUpgradeFromThePreviousRulesUnderFaults(t *testing.T) {
 	}
 }
 
-// All replicas of release 0.2 or 0.3 lose their power under load, and start with this build.
+// All replicas of release 0.2, 0.3, 0.4 or 0.5 lose their power under load, and start with this build.
 func TestLogOfAnOlderReleaseContinuesUnderFaults(t *testing.T) {
 	t.Parallel()
 	hasUsedOldRules := false
-	for seed := range uint64(20) {
+	for seed := range uint64(34) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		p := drawParameters(random, drawTicketingWorkload)
 		p.archive = nil
 		s := newSimulation(p, random, nil)
 		versions := &s.parameters.replica.Protocol.RulesVersions
 		*versions = wire.RulesVersionRange{Min: wire.RulesVersion1, Max: wire.RulesVersion(1 + seed%2)}
+		if seed >= 20 {
+			versions.Min, versions.Max = wire.RulesVersion3, wire.RulesVersion(3+seed%2)
+		}
 		if err := s.catchFailure(func() {
 			s.startServers()
 			s.runFor(time.Second)
