@@ -17,7 +17,7 @@ The encoding of link version 3, the status of old nodes, and the formats that th
 The member of 0.5 is refused by 0.7, and exits at those rules. No request gets a wrong result, but the cluster has one member less, so the guide says to upgrade that member first.
 Waiting for it instead would have kept all the deleted code. `TestRollingUpgradeFinishesThatFromTheFifthRelease` rolls such a cluster under load.
 
-**Wrong guesses.** The plan counted these as code for old programs. They serve old data or 0.6, and stay.
+**Wrong guesses.** These first seemed to be code for old programs. They serve old data or 0.6, and stay.
 
 | Code | Who needs it |
 | --- | --- |

@@ -9,6 +9,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -88,4 +89,12 @@ func TestRebuiltBaseNeedsTheConfirmedHash(t *testing.T) {
 	if require.NoError(t, err); len(checkpoints) != 1 {
 		t.Fatalf("the store has the checkpoints %v, expected only the corrupt one", checkpoints)
 	}
+}
+
+// A log before wire.RulesVersion4 confirms no checkpoint.
+func TestKnownBugUnconfirmedBaseIsNotRebuiltFromTheLog(t *testing.T) {
+	f, base := newFixtureWithCorruptBase(t)
+	f.WriteCheckpoint()
+	require.NoError(t, f.Source.Storage.Checkpoints.Release(base))
+	knownbug.ExpectFailure(t, f.findOpsLostByRecycling())
 }

@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/pgtest"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
@@ -94,4 +96,18 @@ func TestSinkKeepsTheChangesThatBothSiblingForksHaveInherited(t *testing.T) {
 	d.requireSoldShows("packlog", 1, 2, 4)
 	d.compareChanges()
 	d.compareTickets()
+}
+
+func TestKnownBugSinkOfTheFifthReleaseListsTheChangesOfASiblingForkAsLost(t *testing.T) {
+	t.Parallel()
+	d := deploySinkInSiblingFork(t)
+	d.queryTexts("UPDATE packlog.sink SET history_id = DEFAULT") // The upgrade from 0.5 adds that column.
+	d.runSinkOnce(exitCodeNewHistory)
+	const query = "SELECT DISTINCT show::text FROM packlog.lost_changes WHERE state = 'sold' ORDER BY 1"
+	var violation error
+	if shows := d.queryTexts(query); !slices.Equal(shows, []string{"3"}) {
+		d.requireRows(query, "1", "3")
+		violation = fmt.Errorf("lost_changes has sales of the shows %q, expected only show 3", shows)
+	}
+	knownbug.ExpectFailure(t, violation)
 }
