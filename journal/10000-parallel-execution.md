@@ -24,7 +24,7 @@ Thousands of requests per second on 8 CPUs of a quiet 32-core machine, which ran
 | Six workers, without parallel decode and encode | | | | | 4,271 to 4,873 |
 | Six workers, evaluation forced | 1,424 to 1,475 | 369 to 386 | 920 to 1,060 | 1,034 to 1,089 | 6,770 to 6,974 |
 | The same, with workers that always poll | 1,711 to 1,796 | | | | |
-| **Default** | 1,436 to 1,467 | 383 to 434 | 1,017 to 1,170 | 1,124 to 1,245 | 6,530 to 7,463 |
+| Default | 1,436 to 1,467 | 383 to 434 | 1,017 to 1,170 | 1,124 to 1,245 | 6,530 to 7,463 |
 | Its median over that of 0.6 | 1.10 | 1.35 | 1.09 | 1.14 | 2.45 |
 | Requests that forced evaluation answers | 73% | 11% | 21% | 33% | 93% |
 | CPU time on two cores over that of 0.6, medians | 1.04 | 0.80 | 1.00 | 1.10 | 1.01 |
@@ -35,7 +35,19 @@ The cache of classes matters only for `season`: by itself it lowered apply from 
 the requests.
 
 In those runs the caller started two workers, and each worker a further one. They arrived too late for a series, which is why polling gained so much. The caller now starts all that the jobs need.
-That change has no measurement on a quiet machine.
+A second benchmark, with new recordings, measured that final design:
+
+| | `tour` | `season` | `returns` | `on_sale` | One show |
+| --- | --- | --- | --- | --- | --- |
+| Release 0.6 | 1,205 to 1,355 | 304 to 347 | 903 to 974 | 972 to 1,038 | 2,760 to 3,126 |
+| One worker | 1,155 to 1,539 | | | | |
+| Evaluation forced | 1,522 to 1,832 | | | | |
+| The same, with workers that always poll | 1,650 to 1,777 | | | | |
+| **Default** | 1,366 to 1,482 | 381 to 407 | 892 to 915 | 1,073 to 1,193 | 6,501 to 6,530 |
+| Its median over that of 0.6 | 1.17 | 1.23 | 1.00 | 1.08 | 2.18 |
+
+Polling no longer gains, and would double the CPU time. **But the trials leave a sixth of the rate of `tour` unused:** the default evaluates 23 to 35% of its requests, and forced evaluation 77%.
+I suspect that two neighboring periods differ by more than the gain, and that one wrong decision lasts too long. Longer averages, or a lower threshold for staying on, are untried.
 
 
 ## Decisions
