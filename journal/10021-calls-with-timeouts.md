@@ -40,7 +40,7 @@ An HTTP write whose first attempt timed out, and whose retry gets the stored res
 ## What the checker had assumed
 
 - **That a reservation's seats change in ascending order.** A retry may hold a seat that its first attempt found taken, and the feed lists a whole reservation's seats
-  oldest first. The first scaled surge failed check 6 for that. Once a retry has found an earlier attempt applied, any order within one whole reservation is accepted.
+  oldest first. The first scaled surge failed check 6 for that. Once a retry has found an earlier attempt applied, any order is accepted within that reservation ([10230](checks/10230-check-of-the-changed-tests.md)).
 - **That all holds of a reservation expire together.** With retries and second shows, `hold_expired` proves only that the earliest has expired, and a release may free some seats and find others expired.
 
 ## The first runs at full size
