@@ -17,9 +17,10 @@ import (
 const (
 	// serialReplicaIndex has no workers, so the comparison of the replicas' results includes a serial execution.
 	serialReplicaIndex = 2
-	// minEvaluatedCount requests must be evaluated by each other replica, before and after the faults.
-	minEvaluatedCount  = 2000
-	contendedSeatCount = 256
+	// Each other replica must evaluate minEvaluatedCount requests, before and after the faults. One trial reaches that
+	// even if the replica then prefers serial execution. minPauseCount pauses give it time for further trials.
+	minEvaluatedCount, minPauseCount = 100, 20
+	contendedSeatCount               = 256
 )
 
 // getProcessorCount returns the GOMAXPROCS of a node.
@@ -61,14 +62,18 @@ func (f *injector) waitForEvaluation() {
 			continue
 		}
 		var status replicaReport
+		pauseCount := 0
 		f.setError(waitUntil(f.ctx, fmt.Sprintf("replica-%d evaluates requests", index), func() bool {
 			f.signalNodes(syscall.SIGSTOP, f.replicas[0])
 			sleepFor(f.ctx, 40*time.Millisecond)
 			f.signalNodes(syscall.SIGCONT, f.replicas[0])
 			status = f.getStatus().findReport(f.nodes[index].getName())
-			return status.Status.Replica.EvaluatedCount >= minEvaluatedCount || f.err != nil
+			pauseCount++
+			return status.Status.Replica.EvaluatedCount >= minEvaluatedCount && pauseCount >= minPauseCount ||
+				f.err != nil
 		}))
-		log.Printf("replica-%d has evaluated %d requests", index, status.Status.Replica.EvaluatedCount)
+		log.Printf("replica-%d has evaluated %d requests after %d pauses", index,
+			status.Status.Replica.EvaluatedCount, pauseCount)
 	}
 }
 
