@@ -23,6 +23,7 @@ It compared the tests that moved into `internal/archive` function by function, a
 | The conformance test repeats a case after an answer that took 390 ms instead of 500. | The node now ends an attempt after 394 ms. |
 | The rolling upgrade, its clients and the registry's changes run against 0.6 alone. Three rolls from 0.4 and 0.5 became stopped upgrades, and the refusal is tested with those two instead of 0.2 and 0.3. | [10140](../10140-minimum-versions.md). The data of each release is still upgraded on real processes. |
 | Before the new rules begin, the promise check sends no operation ID with a transfer or in a chain with a confirmation. | Its model has only rules version 6. It now sends holds and redeliveries there, which it did not. |
+| The new `evaluation` scenario waits for 100 evaluated requests and 20 pauses, instead of 2,000 requests (0fb8f465). | A replica may prefer serial execution after one trial. The checks of the results are unchanged, but a run may cover less parallel execution. |
 | `Apply` and `ApplyAll` still return `already_applied` as an error, and that has no known issue. | They are deprecated. A change would be silent for their callers. |
 
 ## As strict
