@@ -34,6 +34,8 @@ type callModel struct {
 	rate     int
 	nextTime time.Duration
 	calls    []*modelCall
+	// confirmRate of the calls per second are confirms.
+	confirmRate int
 }
 
 type modelCall struct {
@@ -52,7 +54,7 @@ type modelCaller interface {
 func newCallModel(t *testing.T, timeout time.Duration, newCaller func(*callModel) modelCaller) *callModel {
 	m := &callModel{loadModel: newLoadModel(t, 1, Options{}), random: rand.New(rand.NewPCG(1, 1)), timeout: timeout}
 	m.requestDuration, m.reportsSync, m.reportsExecution = time.Second/modelCapacity, true, true
-	m.now, m.nextTime = m.gateways[0].now, m.gateways[0].now
+	m.now, m.nextTime, m.confirmRate = m.gateways[0].now, m.gateways[0].now, modelCapacity/10
 	for range modelCallerCount {
 		m.callers = append(m.callers, newCaller(m))
 	}
@@ -70,7 +72,7 @@ func newCallModel(t *testing.T, timeout time.Duration, newCaller func(*callModel
 // startCall keeps the confirms at 10% of the capacity, since only successful holds cause them.
 func (m *callModel) startCall() {
 	call := &modelCall{event: holdEvent, startTime: m.now, deadline: m.now + m.timeout}
-	if m.random.IntN(m.rate) < modelCapacity/10 {
+	if m.random.IntN(m.rate) < m.confirmRate {
 		call.event = confirmEvent
 	} else if m.random.IntN(4) == 0 {
 		call.event = lookupEvent

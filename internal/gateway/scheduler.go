@@ -65,6 +65,13 @@ func (w *waiter) isStale() bool {
 	return w.client != nil && (w.client.state == clientClosed || w.client.waitNumber != w.number)
 }
 
+const (
+	// A share is busy from minBusyFraction of scheduler.maxWeightedCost.
+	minBusyFraction = 0.5
+	// weightedCostSmoothing is the divisor of a sample in share.meanWeightedCost.
+	weightedCostSmoothing = 4
+)
+
 type lane struct {
 	// inFlightCost includes the turn.reservedCost of clients.
 	inFlightCost    int64
@@ -80,6 +87,8 @@ type share struct {
 	weight int64
 	// serialCost is the cost in flight with charge.isSerial, and meanSerialCost its moving average.
 	serialCost, meanSerialCost int64
+	// meanWeightedCost is the moving average of counts.Cost / weight at each publishUsage.
+	meanWeightedCost float64
 	// counts have not been added to usage yet.
 	counts CredentialCounts
 	usage  *credentialUsage
@@ -122,6 +131,8 @@ type scheduler struct {
 
 	shares       map[uint32]*share // by credentials.Principal.ID
 	activeShares []*share          // those that publishUsage must visit
+	// maxWeightedCost is the highest share.meanWeightedCost in activeShares.
+	maxWeightedCost float64
 	// helloShare is that of the clients before their hello.
 	helloShare share
 }
@@ -144,13 +155,27 @@ func (s *scheduler) sampleSerialCosts() {
 	}
 }
 
+// sampleWeightedCosts precedes each reset of share.counts.
+func (s *scheduler) sampleWeightedCosts() {
+	s.maxWeightedCost = 0
+	for _, share := range s.activeShares {
+		weightedCost := float64(share.counts.Cost) / float64(max(share.weight, 1))
+		share.meanWeightedCost += (weightedCost - share.meanWeightedCost) / weightedCostSmoothing
+		s.maxWeightedCost = max(s.maxWeightedCost, share.meanWeightedCost)
+	}
+}
+
 func (s *scheduler) hasLaneRoom(share *share, index laneIndex) bool {
 	return share.lanes[index].inFlightCost < s.getLaneLimit(share, index)
 }
 
 // getQueueDelay returns for how long a request of a lane now waits, unless it is urgent. A stall does not count.
-func (g *Gateway) getQueueDelay(share *share, index laneIndex) time.Duration {
-	delay := g.loopDelay + g.scheduler.lightLimiter.excessDelay
+// The queues that all credentials share count only for the busiest ones. Smaller windows of the others would not
+// shorten those queues, so they would fall to one request per round trip.
+func (g *Gateway) getQueueDelay(share *share, index laneIndex) (delay time.Duration) {
+	if s := &g.scheduler; share.meanWeightedCost >= minBusyFraction*s.maxWeightedCost {
+		delay = g.loopDelay + s.lightLimiter.excessDelay
+	}
 	if waiters := share.lanes[index].normal.GetItems(); len(waiters) > 0 {
 		delay += g.now - waiters[0].startTime
 	}

@@ -169,6 +169,7 @@ func (s *scheduler) markActive(share *share) {
 // publishUsage passes the counts to the usageTable, and deletes the shares that are not in use.
 func (g *Gateway) publishUsage() {
 	s := &g.scheduler
+	s.sampleWeightedCosts()
 	g.uplink.usage.takeCounts(g.now, s.activeShares)
 	s.activeShares = slices.DeleteFunc(s.activeShares, func(share *share) bool {
 		share.isActive = slices.ContainsFunc(share.lanes[:], func(lane lane) bool {
