@@ -42,6 +42,9 @@ var (
 
 // computeRefusalDelay returns the time after its arrival at which a request with the timeoutHeader text is refused.
 func computeRefusalDelay(text string) (delay time.Duration, isValid bool) {
+	if strings.TrimLeft(text, "0123456789") != "" { // ParseUint stops at an overflow.
+		return 0, false
+	}
 	milliseconds, _ := strconv.ParseUint(text, 10, 64) // It is the largest value after an overflow.
 	timeout := time.Duration(min(milliseconds, uint64(maxCallerTimeout.Milliseconds()))) * time.Millisecond
 	return timeout - min(timeout/timeoutMarginDivisor, maxTimeoutMargin), timeout > 0

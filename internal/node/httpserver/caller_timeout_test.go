@@ -66,7 +66,7 @@ func TestCallerTimeoutEndsTheWaitAndKeepsTheConnection(t *testing.T) {
 		backend := addWriteRoutes(&options)
 		_, dial := startTestServer(t, options)
 		connection := dial()
-		for _, value := range []string{"0", "-1", "1.5", "", "1\r\npacklog-timeout-ms: 1"} {
+		for _, value := range []string{"0", "-1", "1.5", "", "99999999999999999999x", "1\r\npacklog-timeout-ms: 1"} {
 			sendText(t, connection, formatWrite(1, "Packlog-Timeout-Ms: "+value+"\r\n"))
 			expectResponse(t, connection, http.StatusBadRequest, "expected one positive integer")
 		}
