@@ -44,7 +44,9 @@ func TestKnownBugLoopDelayThrottlesAServiceThatSharesItsCredentialWithAFlood(t *
 	getFraction := func(newCaller func(*callModel) modelCaller) float64 {
 		m := newCallModel(t, time.Second, newCaller)
 		m.callers, m.baseLatency = m.callers[:1], 2*wire.CongestedQueueDelay
-		m.gateways[0].gateway.SetDelaySource(func() metrics.LoopDelays { return metrics.LoopDelays{Input: m.baseLatency} })
+		m.gateways[0].gateway.SetDelaySource(func() metrics.LoopDelays {
+			return metrics.LoopDelays{Input: m.baseLatency}
+		})
 		m.addClients(0, "", 200, 1, 0)
 		m.confirmRate = 0
 		calls := m.offerLoad(2, 3*time.Second)

@@ -12,7 +12,8 @@ import (
 
 func TestLoopDelayThrottlesOnlyTheBusiestCredentials(t *testing.T) {
 	const loopDelay = 2 * wire.CongestedQueueDelay
-	h := newHarness(t, Options{Authenticator: policyAuthenticator{"weighted": {Weight: 10 * credentials.DefaultWeight}}})
+	policies := policyAuthenticator{"weighted": {Weight: 10 * credentials.DefaultWeight}}
+	h := newHarness(t, Options{Authenticator: policies})
 	h.gateway.SetDelaySource(func() metrics.LoopDelays { return metrics.LoopDelays{Input: loopDelay} })
 	senders := []struct {
 		token         string
