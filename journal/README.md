@@ -6,7 +6,8 @@ Each entry records one problem as it stood then: the options, the measurements a
 
 ## Where the time goes
 
-[The tour of 0.6 on one machine](checks/7021-where-the-time-goes.md)
+[The tour of 0.6 on one machine](checks/7021-where-the-time-goes.md),
+[0.6 at full size](10020-time-profile-of-0.6.md)
 
 ## Replication
 
@@ -49,7 +50,9 @@ Each entry records one problem as it stood then: the options, the measurements a
 [between machines](460-loss-between-machines.md),
 [probation](267-probation.md),
 [stalls](421-stalls.md),
-[the spool](961-spooled-catch-up.md)
+[the spool](961-spooled-catch-up.md),
+[a contended primary](10144-contended-primary.md),
+[a stalled disk](10143-stalled-disk.md)
 
 ## Time
 
@@ -82,7 +85,10 @@ Each entry records one problem as it stood then: the options, the measurements a
 [limits of pipelined clients](125-pipelined-limits.md),
 [as deployed](212-pipelined-rate.md),
 [with one uplink](315-pipelined-rate.md),
-[with background writes](412-pipelined-rate.md)
+[with background writes](412-pipelined-rate.md),
+[parallel evaluation](10000-parallel-execution.md),
+[cheap writes](10160-cheap-writes.md),
+[reads of a contradicted state](10141-reads-of-a-contradicted-state.md)
 
 ## Sessions and keys
 
@@ -142,7 +148,12 @@ Each entry records one problem as it stood then: the options, the measurements a
 [refills](6300-stores-are-refilled.md),
 [removals](6301-one-guard-of-removals.md),
 [the scrub](6308-scrub.md),
-[calls in another process](7607-archive-calls-in-another-process.md)
+[calls in another process](7607-archive-calls-in-another-process.md),
+[the archive's package](10120-archive-package.md),
+[a rebuilt base](10121-rebuilt-base.md),
+[the default start](10122-default-start.md),
+[versioned buckets](10123-versioned-buckets.md),
+[a lagging source](10124-lagging-feed-source.md)
 
 ## Gateways
 
@@ -171,7 +182,8 @@ Each entry records one problem as it stood then: the options, the measurements a
 [handshakes on the loop](292-handshakes-on-the-loop.md),
 [confirms in an overload](245-confirms-in-an-overload.md),
 [a saturated gateway](291-saturated-gateway.md),
-[the plateau of replies](211-reply-plateau.md)
+[the plateau of replies](211-reply-plateau.md),
+[overload control](10080-overload-control.md)
 
 ## Clients and transports
 
@@ -192,8 +204,8 @@ Each entry records one problem as it stood then: the options, the measurements a
 ## HTTP
 
 [The API](063-http-api.md),
-[its server](2242-http-server.md),
-[its CPU time](3062-http-cpu.md),
+[its server](2242-http-server.md) (superseded by [10060](10060-http-on-loops.md)),
+[its CPU time](3062-http-cpu.md) (superseded by [10060](10060-http-on-loops.md)),
 [its allocations](4111-http-allocations.md),
 [reads in an overload](5220-reads-in-an-overload.md),
 [the gateway's CPU targets](5221-gateway-cpu-targets.md),
@@ -205,7 +217,9 @@ Each entry records one problem as it stood then: the options, the measurements a
 [the CPU time of a write](294-http-cpu.md),
 [attempts at it](2251-http-cpu-attempts.md),
 [the CPU time of seat maps](451-seat-map-cpu.md),
-[fences](6600-late-http-attempt.md)
+[fences](6600-late-http-attempt.md),
+[its event loops](10060-http-on-loops.md),
+[its collapse](10061-http-collapse.md)
 
 ## Inventory
 
@@ -221,7 +235,9 @@ Each entry records one problem as it stood then: the options, the measurements a
 [seat order](260-seat-order-and-indexes.md),
 [doubtful adjacency](261-doubtful-adjacency.md),
 [conflicts of an import](10200-conflicts-of-an-import.md),
-[versioned rules](453-inventory-structure.md)
+[versioned rules](453-inventory-structure.md),
+[pools in a search](10042-pools-in-a-show-search.md),
+[anonymous holds](10043-anonymous-holds.md)
 
 ## Orders and retries
 
@@ -238,7 +254,8 @@ Each entry records one problem as it stood then: the options, the measurements a
 [second payments](10040-second-payments.md),
 [voids](10041-voids.md),
 [pools in a search](10042-pools-in-a-show-search.md),
-[anonymous holds](10043-anonymous-holds.md)
+[anonymous holds](10043-anonymous-holds.md),
+[one rule for `already_applied`](10100-one-rule-for-already-applied.md)
 
 ## Access
 
@@ -258,7 +275,8 @@ Each entry records one problem as it stood then: the options, the measurements a
 [version handshake](185-version-handshake.md),
 [supported releases](2080-only-the-previous-release.md),
 [log output](181-log-output.md),
-[slow DNS](182-slow-dns.md)
+[slow DNS](182-slow-dns.md),
+[minimum versions](10140-minimum-versions.md)
 
 ## Library
 
@@ -277,7 +295,8 @@ Each entry records one problem as it stood then: the options, the measurements a
 [PostgreSQL sink and feed filters](3170-postgresql-sink.md),
 [libraries of the Python and Java clients](3150-http-client-libraries.md),
 [their retries](3151-http-client-retries.md),
-[conformance suite](3152-conformance-suite.md)
+[conformance suite](3152-conformance-suite.md),
+[their overload control](10101-overload-in-the-python-java-and-typescript-clients.md)
 
 ## Latency and the runtime
 
@@ -312,7 +331,11 @@ Each entry records one problem as it stood then: the options, the measurements a
 [distributed runs](072-distributed-mode.md),
 [tuning the peers](090-peer-tuning.md),
 [checks of a whole tour](2280-checks-of-a-whole-tour.md),
-[spare capacity](2281-spare-capacity-of-the-benchmark.md)
+[spare capacity](2281-spare-capacity-of-the-benchmark.md),
+[calls with timeouts](10021-calls-with-timeouts.md),
+[CPUs of a local run](10022-cpus-of-a-local-run.md),
+[the generator's sockets](10023-generator-sockets.md),
+[processes in the report](10024-processes-in-the-report.md)
 
 ## Measurements and checks of 0.5
 

@@ -1,6 +1,7 @@
 package interfaces
 
 import (
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -17,6 +18,23 @@ func listKnownIssues(markdown string) []string {
 	return slices.DeleteFunc(strings.Split(markdown, "\n"), func(line string) bool {
 		return !strings.HasPrefix(line, "|") || strings.HasPrefix(line, "| ---") || strings.HasSuffix(line, "| Test |")
 	})
+}
+
+func TestReadmeCountsTheKnownIssues(t *testing.T) {
+	readme, err := os.ReadFile("../../README.md")
+	require.NoError(t, err)
+	page, err := os.ReadFile("../../docs/known-issues.md")
+	require.NoError(t, err)
+	_, section, _ := strings.Cut(string(readme), "\n## Known issues\n")
+	section, _, _ = strings.Cut(section, "\n## ")
+	_, groups, _ := strings.Cut(string(page), "\n## In ordinary use\n")
+	ordinaryGroup, otherGroups, _ := strings.Cut(groups, "\n## ")
+	if count, expected := strings.Count(section, "\n- "), len(listKnownIssues(ordinaryGroup)); count != expected {
+		t.Errorf("README.md lists %d known issues of ordinary use, expected %d", count, expected)
+	}
+	if expected := fmt.Sprintf("[%d other", len(listKnownIssues(otherGroups))); !strings.Contains(section, expected) {
+		t.Errorf("the known issues of README.md lack the text %q", expected)
+	}
 }
 
 func TestKnownIssuesListExactlyTheTestsOfKnownBugs(t *testing.T) {

@@ -28,6 +28,18 @@ func readAnchors(t *testing.T, path string) (anchors []string) {
 	return anchors
 }
 
+func TestJournalIndexListsEveryDecision(t *testing.T) {
+	index, err := os.ReadFile("../../journal/README.md")
+	require.NoError(t, err)
+	paths, err := filepath.Glob("../../journal/[0-9]*.md")
+	require.NoError(t, err)
+	for _, path := range paths {
+		if name := filepath.Base(path); !strings.Contains(string(index), "("+name+")") {
+			t.Errorf("journal/README.md does not link to %s", name)
+		}
+	}
+}
+
 func TestDocumentationLinksResolve(t *testing.T) {
 	for _, pattern := range []string{
 		"*.md", "docs/*.md", "docs/*/*.md", "*/README.md", "*/*/README.md", "journal/*.md", "journal/*/*.md",
