@@ -9,6 +9,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/execution/executor"
 	"github.com/palomar-seats/packlog/internal/execution/session"
+	"github.com/palomar-seats/packlog/internal/platform/workerpool"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/arraystore"
@@ -135,8 +136,33 @@ func areResultPacksEqual(a, b executor.ResultPack) bool {
 	return a.ID == b.ID && bytes.Equal(a.Bytes, b.Bytes)
 }
 
+// Each worker's buffers grow once, in a prepare that the clock selects. So this test bounds the median.
+func TestParallelExecutionAllocatesNothingPerRequest(t *testing.T) {
+	const prepareCount, packCount, workerCount, parallelStageCount = 21, 4, 4, 3
+	f := newInventoryFixture(t)
+	f.UsePool(workerpool.New(workerCount))
+	g := newTraffic(20, 500, f)
+	var allocationCounts []float64
+	for range prepareCount {
+		var prepares []*wire.Prepare
+		for range 2 { // AllocsPerRun does not count its first call.
+			prepares = append(prepares, f.newPrepare(buildPacks(g.drawBatches(1000), 1000/packCount)))
+		}
+		allocationCounts = append(allocationCounts, testing.AllocsPerRun(1, func() {
+			f.Execute(prepares[0], true)
+			prepares = prepares[1:]
+		}))
+	}
+	slices.Sort(allocationCounts)
+	const maxWorkerStartCount = parallelStageCount * workerCount
+	if median := allocationCounts[prepareCount/2]; median > 2+packCount+maxWorkerStartCount {
+		t.Errorf("the median is %v allocations per prepare of 1,000 requests; all counts: %v", median, allocationCounts)
+	}
+}
+
 func TestExecutionAllocatesOnlyResultPacks(t *testing.T) {
 	f := newInventoryFixture(t)
+	f.UsePool(nil)
 	g := newTraffic(20, 500, f)
 	const runCount, packCount = 10, 2
 	var prepares []*wire.Prepare
