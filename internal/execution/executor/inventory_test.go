@@ -3,6 +3,7 @@ package executor_test
 import (
 	"bytes"
 	"maps"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -136,22 +137,25 @@ func areResultPacksEqual(a, b executor.ResultPack) bool {
 	return a.ID == b.ID && bytes.Equal(a.Bytes, b.Bytes)
 }
 
-// Each worker's buffers grow once, in a prepare that the clock selects. So this test bounds the median.
+// Each worker's buffers grow once, in the first prepare that it gets a job of. So this test bounds the median.
 func TestParallelExecutionAllocatesNothingPerRequest(t *testing.T) {
-	const prepareCount, packCount, workerCount, parallelStageCount = 21, 4, 4, 3
+	const prepareCount, packCount, workerCount, parallelStageCount = 41, 4, 4, 3
 	f := newInventoryFixture(t)
+	f.rulesVersion = wire.LatestRulesVersion
 	f.UsePool(workerpool.New(workerCount))
 	g := newTraffic(20, 500, f)
 	var allocationCounts []float64
 	for range prepareCount {
-		var prepares []*wire.Prepare
-		for range 2 { // AllocsPerRun does not count its first call.
-			prepares = append(prepares, f.newPrepare(buildPacks(g.drawBatches(1000), 1000/packCount)))
-		}
-		allocationCounts = append(allocationCounts, testing.AllocsPerRun(1, func() {
-			f.Execute(prepares[0], true)
-			prepares = prepares[1:]
-		}))
+		prepare := f.newPrepare(buildPacks(g.drawBatches(1000), 1000/packCount))
+		f.ForceParallelStages()
+		var before, after runtime.MemStats // AllocsPerRun sets GOMAXPROCS to 1, so no worker would run.
+		runtime.ReadMemStats(&before)
+		f.Execute(prepare, true)
+		runtime.ReadMemStats(&after)
+		allocationCounts = append(allocationCounts, float64(after.Mallocs-before.Mallocs))
+	}
+	if f.GetStatistics().EvaluatedBatchCount == 0 {
+		t.Fatal("EvaluatedBatchCount is 0, expected evaluated batches")
 	}
 	slices.Sort(allocationCounts)
 	const maxWorkerStartCount = parallelStageCount * workerCount

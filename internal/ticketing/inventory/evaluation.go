@@ -33,16 +33,35 @@ func (m *Machine) CountAnsweredEvents(eventCount int) {
 
 // EvaluateBatches implements packlog.BatchEvaluator.
 func (m *Machine) EvaluateBatches(evaluations []packlog.Evaluation) {
-	e, _ := idleEvaluators.Get().(*evaluator)
-	e.machine = m
+	e := m.evaluators.takeEvaluator(m)
 	for group := range slices.Chunk(evaluations, evaluationGroupSize) {
 		e.evaluateGroup(group)
 	}
-	e.machine = nil
-	idleEvaluators.Put(e)
+	m.evaluators.returnEvaluator(e)
 }
 
-var idleEvaluators = sync.Pool{New: func() any { return new(evaluator) }}
+// evaluatorPool is not a sync.Pool, whose dropped elements a later prepare would allocate again.
+type evaluatorPool struct {
+	mutex sync.Mutex
+	idle  []*evaluator
+}
+
+func (p *evaluatorPool) takeEvaluator(m *Machine) *evaluator {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.idle) == 0 {
+		return &evaluator{machine: m}
+	}
+	e := p.idle[len(p.idle)-1]
+	p.idle = p.idle[:len(p.idle)-1]
+	return e
+}
+
+func (p *evaluatorPool) returnEvaluator(e *evaluator) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.idle = append(p.idle, e)
+}
 
 // evaluationGroupSize is the number of requests whose cache misses overlap.
 const evaluationGroupSize = 64

@@ -95,6 +95,7 @@ type Machine struct {
 	chain       []reservation.Event                 // The current linked chain, or nil.
 	chainIndex  int                                 // The index of the current event in chain.
 	prefetcher  *prefetcher
+	evaluators  evaluatorPool
 	writes      *packlog.WriteSet   // See write_keys.go. It is nil before the first evaluation.
 	changes     []reservation.Event // See eventview.SetChangeFields. Expiry times are in logged time.
 	isRecording bool
