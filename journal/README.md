@@ -88,6 +88,7 @@ Each entry records one problem as it stood then: the options, the measurements a
 [with background writes](412-pipelined-rate.md),
 [parallel evaluation](10000-parallel-execution.md),
 [cheap writes](10160-cheap-writes.md),
+[the time profile after the parallel evaluation](10250-time-profile-after-parallel-evaluation.md),
 [reads of a contradicted state](10141-reads-of-a-contradicted-state.md)
 
 ## Sessions and keys
