@@ -7,7 +7,8 @@ Each entry records one problem as it stood then: the options, the measurements a
 ## Where the time goes
 
 [The tour of 0.6 on one machine](checks/7021-where-the-time-goes.md),
-[0.6 at full size](10020-time-profile-of-0.6.md)
+[0.6 at full size](10020-time-profile-of-0.6.md),
+[0.7 with parallel evaluation](10250-time-profile-after-parallel-evaluation.md)
 
 ## Replication
 
